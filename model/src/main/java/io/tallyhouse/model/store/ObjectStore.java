@@ -1,0 +1,39 @@
+package io.tallyhouse.model.store;
+
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Write-once objects, reachable from any node. Calls block, and fail with a {@link
+ * io.tallyhouse.model.RequestException}: {@code UNAVAILABLE} when too few nodes answer to be sure.
+ */
+public interface ObjectStore {
+    /** The longest key in UTF-8 bytes, as in S3. */
+    int MAX_KEY_BYTES = 1024;
+
+    /**
+     * Streams {@code content} to its end and returns once the object exists. If reading it throws, nothing is stored
+     * and the exception reaches the caller, so a stream can verify a checksum at its end.
+     *
+     * <p>Writing the same bytes to an existing key returns that object, since clients resend after a lost reply.
+     * Other bytes fail with {@code ALREADY_EXISTS}.
+     */
+    StoredObject put(String key, InputStream content);
+
+    /** One answer a key, in order. An object that is reported is safe to commit. */
+    List<Optional<StoredObject>> statAll(List<String> keys);
+
+    default Optional<StoredObject> stat(String key) {
+        return statAll(List.of(key)).getFirst();
+    }
+
+    /** Checksummed bytes of exactly this write, from any copy; {@code NOT_FOUND} if it has been deleted. */
+    InputStream read(StoredObject object, long offset, long length);
+
+    /** Up to {@code limit} objects under {@code prefix} with keys above {@code after}, in UTF-8 byte order. */
+    List<StoredObject> list(String prefix, String after, int limit);
+
+    /** Deletes these writes for good. A key that is absent or holds another write is left alone. */
+    void deleteAll(List<ObjectVersion> versions);
+}

@@ -1,0 +1,17 @@
+package io.tallyhouse.model.store;
+
+import io.tallyhouse.model.TableId;
+import java.util.Optional;
+
+/** Iceberg files that have a name before they have bytes. The S3 front asks here when a tenant reads one. */
+public interface RenderedObjects {
+    /** Where they lie in a table's location. Tenants can neither write nor commit files under it. */
+    String DIRECTORY = "rendered/";
+
+    /**
+     * The object that holds the file's bytes, rendered now if need be; its own key may differ.
+     *
+     * @param path relative to the table's location, starting with {@link #DIRECTORY}
+     */
+    Optional<StoredObject> resolve(TableId table, String path);
+}

@@ -1,0 +1,13 @@
+package io.tallyhouse.model.store;
+
+/**
+ * An object that exists: a majority of its nodes have synced this write of it. Every copy reports the same values.
+ *
+ * @param writeId random and never zero; it tells this write from any other write of the key
+ * @param writtenAtMs wall time, taken when the last byte had arrived
+ */
+public record StoredObject(String key, long writeId, long size, long writtenAtMs, int crc32c) {
+    public ObjectVersion version() {
+        return new ObjectVersion(key, writeId);
+    }
+}

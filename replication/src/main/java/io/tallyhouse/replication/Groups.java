@@ -1,0 +1,32 @@
+package io.tallyhouse.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reaches any replicated group's leader from this node, waiting out a short election. Futures fail with a {@link
+ * io.tallyhouse.model.RequestException} within a few seconds, and complete on threads that must not block.
+ */
+public interface Groups {
+    /** The group that holds the cluster map. Catalog shards are the groups from 1 up. */
+    int ROOT = 0;
+
+    int MAX_COMMAND_BYTES = 4 << 20;
+
+    /**
+     * Completes with the state machine's reply once a majority has synced the command. After {@code UNAVAILABLE} it
+     * will never be applied; after {@code UNKNOWN} it may be, at most once.
+     */
+    CompletableFuture<ByteString> propose(int group, ByteString command);
+
+    /** A linearizable read; it fails with {@code UNAVAILABLE} when no leader can confirm that it leads. */
+    CompletableFuture<ByteString> query(int group, ByteString query);
+
+    /** The node last known to lead the group. A hint for routing, never for correctness. */
+    Optional<String> leader(int group);
+
+    /** The groups that this node believes it leads, whose background work it should drive. */
+    Set<Integer> ledHere();
+}

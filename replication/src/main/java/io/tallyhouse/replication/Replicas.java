@@ -1,0 +1,36 @@
+package io.tallyhouse.replication;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Controls which groups this node holds a replica of. Placement decides; replication only carries it out. */
+public interface Replicas {
+    /**
+     * A group as its leader sees it.
+     *
+     * @param healthy every voter answers, is done recovering, and is nearly caught up
+     */
+    record Status(String leader, List<String> voters, List<String> learners, long commitIndex, boolean healthy) {}
+
+    /**
+     * Starts this node's replica, from its disk if it has one. With no rows on disk it founds the group only if the
+     * other {@code members} confirm that it has no history; otherwise it joins as a learner and catches up first.
+     */
+    void host(int group, List<String> members, StateMachine machine);
+
+    /** Stops this node's replica and deletes its rows. */
+    void retire(int group);
+
+    /** Tells routing where a group's replicas are, whether or not one is here. */
+    void route(int group, List<String> members);
+
+    /** Adds and catches up the missing nodes, then removes the surplus ones, one change at a time. */
+    CompletableFuture<Void> changeMembers(int group, List<String> members);
+
+    /** Asks the leader to hand over to {@code node}, without failing any command. */
+    CompletableFuture<Void> transferLeadership(int group, String node);
+
+    /** Empty if no leader answers. */
+    CompletableFuture<Optional<Status>> status(int group);
+}

@@ -1,0 +1,28 @@
+package io.tallyhouse.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** A consistent view of one group's rows, ordered by unsigned key bytes. Keys starting with 0xFF are reserved. */
+public interface Rows {
+    byte @Nullable [] get(byte[] key);
+
+    /** The rows in {@code [from, to)}. The cursor starts on the first. */
+    Cursor scan(byte[] from, byte[] to);
+
+    /** Whether it shows writes made after it was opened is undefined. */
+    interface Cursor extends AutoCloseable {
+        boolean valid();
+
+        byte[] key();
+
+        byte[] value();
+
+        void next();
+
+        /** Moves forward to the first row at or after {@code key}. */
+        void seek(byte[] key);
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,29 @@
+package io.tallyhouse.transport;
+
+/** What a message is for. Each service has connections of its own, so bulk bytes never delay a vote or a commit. */
+public enum Service {
+    /** Raft messages and recovery probes. */
+    RAFT(1),
+    /** Commands on their way to a group's leader. */
+    PROPOSAL(2),
+    /** Reads on their way to a group's leader. */
+    QUERY(3),
+    /** Copies of a replica's rows. */
+    CHECKPOINT(4),
+    /** Small store messages: look-ups, deletes, probes. */
+    STORE_CONTROL(5),
+    /** Object bytes and listings. */
+    STORE_DATA(6),
+    /** Joining and the cluster map. */
+    CLUSTER(7);
+
+    private final int wireId;
+
+    Service(int wireId) {
+        this.wireId = wireId;
+    }
+
+    int wireId() {
+        return wireId;
+    }
+}
