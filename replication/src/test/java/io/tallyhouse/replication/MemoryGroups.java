@@ -1,0 +1,118 @@
+package io.tallyhouse.replication;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Unreplicated groups that answer on the caller's thread, on a clock that only the test moves. */
+public final class MemoryGroups implements Groups {
+    public static final String NODE = "memory";
+
+    private static final class Group {
+        private final StateMachine machine;
+        private final MemoryRows rows = new MemoryRows();
+        private long index;
+
+        Group(StateMachine machine) {
+            this.machine = machine;
+        }
+    }
+
+    private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
+    private final AtomicLong logTimeMs = new AtomicLong();
+    private final long startWallTimeMs;
+
+    /** Starts at the real time, so that keys made from the system clock look fresh. */
+    public MemoryGroups() {
+        this(Instant.now());
+    }
+
+    public MemoryGroups(Instant start) {
+        startWallTimeMs = start.toEpochMilli();
+    }
+
+    public MemoryGroups host(int group, StateMachine machine) {
+        groups.put(group, new Group(machine));
+        return this;
+    }
+
+    /** Look at them only while no request runs. */
+    public MemoryRows rows(int group) {
+        return groups.get(group).rows;
+    }
+
+    /** Moves log time, which starts at zero, and wall time together. */
+    public void advance(Duration duration) {
+        logTimeMs.addAndGet(duration.toMillis());
+    }
+
+    public InstantSource clock() {
+        return () -> Instant.ofEpochMilli(startWallTimeMs + logTimeMs.get());
+    }
+
+    /** An exception from the state machine, which would halt a real replica, fails the test. */
+    @Override
+    public CompletableFuture<ByteString> propose(int group, ByteString command) {
+        Group target = groups.get(group);
+        if (target == null) {
+            return notHosted(group);
+        }
+        if (command.size() > MAX_COMMAND_BYTES) {
+            return CompletableFuture.failedFuture(Failure.TOO_LARGE.because("the command is too large"));
+        }
+        synchronized (target) {
+            try {
+                return CompletableFuture.completedFuture(
+                        target.machine.apply(command, position(++target.index), target.rows));
+            } catch (RuntimeException halt) {
+                throw new AssertionError("this command would halt every replica of group " + group, halt);
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<ByteString> query(int group, ByteString query) {
+        Group target = groups.get(group);
+        if (target == null) {
+            return notHosted(group);
+        }
+        synchronized (target) {
+            try {
+                return CompletableFuture.completedFuture(
+                        target.machine.query(query, position(target.index), target.rows));
+            } catch (RequestException refusal) {
+                return CompletableFuture.failedFuture(refusal);
+            } catch (RuntimeException problem) {
+                return CompletableFuture.failedFuture(Failure.UNKNOWN.because("the query failed", problem));
+            }
+        }
+    }
+
+    @Override
+    public Optional<String> leader(int group) {
+        return groups.containsKey(group) ? Optional.of(NODE) : Optional.empty();
+    }
+
+    @Override
+    public Set<Integer> ledHere() {
+        return Set.copyOf(groups.keySet());
+    }
+
+    private LogPosition position(long index) {
+        long nowMs = logTimeMs.get();
+        return new LogPosition(index, nowMs, startWallTimeMs + nowMs);
+    }
+
+    private static CompletableFuture<ByteString> notHosted(int group) {
+        return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("group " + group + " has no leader"));
+    }
+}
