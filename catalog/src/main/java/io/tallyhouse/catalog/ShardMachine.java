@@ -1,0 +1,27 @@
+package io.tallyhouse.catalog;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
+
+/** A catalog shard: hands each request to the machine of its {@link ShardSection}. */
+public record ShardMachine(StateMachine tables, StateMachine home) implements StateMachine {
+    @Override
+    public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+        return machineFor(command).apply(command.substring(1), position, rows);
+    }
+
+    @Override
+    public ByteString query(ByteString query, LogPosition position, Rows rows) {
+        return machineFor(query).query(query.substring(1), position, rows);
+    }
+
+    private StateMachine machineFor(ByteString request) {
+        return switch (ShardSection.of(request)) {
+            case TABLES -> tables;
+            case HOME -> home;
+        };
+    }
+}

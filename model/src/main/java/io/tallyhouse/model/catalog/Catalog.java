@@ -1,0 +1,13 @@
+package io.tallyhouse.model.catalog;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Everything that can be done to a table once its id is known. Names and tenants are the home shards' business. */
+public record Catalog(
+        Supplier<List<Integer>> shards,
+        Tables tables,
+        Commits commits,
+        Pins pins,
+        Upkeep upkeep,
+        Inventory inventory) {}

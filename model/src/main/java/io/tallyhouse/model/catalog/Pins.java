@@ -1,0 +1,29 @@
+package io.tallyhouse.model.catalog;
+
+import io.tallyhouse.model.TableId;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/** Leases that keep one snapshot's files through expiry, compaction, rename and drop. An ended pin is {@code EXPIRED}. */
+public interface Pins {
+    /** Pins a readable snapshot, by default the head. A lease above the longest life of a pin is {@code INVALID}. */
+    Pin pin(TableRef table, OptionalLong snapshotId, Duration lease);
+
+    /** Extends the lease from now, but never past the longest life of a pin. */
+    Pin renew(TableId table, long number, Duration lease);
+
+    Pin find(TableId table, long number);
+
+    /** Does nothing if the pin has already ended. */
+    void release(TableId table, long number);
+
+    /**
+     * Pins a readable snapshot, by default the head, for an Iceberg engine, and allows writes as long: at least {@link
+     * #holdDuration()} from now. All engines share one hold a snapshot, which is seldom extended.
+     *
+     * @return the table at the moment of the hold
+     */
+    TableDescription hold(TableRef table, OptionalLong snapshotId);
+
+    Duration holdDuration();
+}

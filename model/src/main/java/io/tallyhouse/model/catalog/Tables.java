@@ -1,0 +1,44 @@
+package io.tallyhouse.model.catalog;
+
+import io.tallyhouse.model.TableId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Linearizable reads of one table, from any node. Calls block, and fail with a {@link
+ * io.tallyhouse.model.RequestException}.
+ *
+ * <p>A snapshot is <em>readable</em> while it is retained, tagged or pinned. Asking for another gives {@code EXPIRED},
+ * or {@code NOT_FOUND} if it is above the head.
+ */
+public interface Tables {
+    Head head(TableRef table);
+
+    TableDescription describe(TableRef table);
+
+    /** A past or present version; {@code EXPIRED} once it is gone. */
+    Definition definition(TableId table, long version);
+
+    /** Those of the ids that exist. */
+    List<DefinitionPart> parts(TableId table, DefinitionPart.Kind kind, List<Integer> ids);
+
+    /** The parsed schema and specs of a definition at least as new as {@code minVersion}, from a cache if it can. */
+    TableLayout layout(TableId table, long minVersion);
+
+    /** Retained snapshots above {@code afterId}, oldest first. A page is empty only when there are no more. */
+    List<Snapshot> snapshots(TableRef table, long afterId, int limit);
+
+    Snapshot snapshot(TableRef table, long snapshotId);
+
+    /** The snapshot that was current at a wall time; {@code EXPIRED} if it is no longer retained. */
+    Snapshot snapshotAt(TableRef table, long timestampMs);
+
+    FilePage files(TableRef table, FileScan scan);
+
+    FilePage changes(TableId table, ChangeScan scan);
+
+    TableStatistics statistics(TableRef table);
+
+    /** The rendering of this name with the highest snapshot id that is at most {@code snapshotId} and readable. */
+    Optional<Rendering> latestRendering(TableId table, String name, long snapshotId);
+}
