@@ -1,5 +1,7 @@
 package io.tallyhouse.transport;
 
+import java.net.ProtocolException;
+
 /** What a message is for. Each service has connections of its own, so bulk bytes never delay a vote or a commit. */
 public enum Service {
     /** Raft messages and recovery probes. */
@@ -25,5 +27,14 @@ public enum Service {
 
     int wireId() {
         return wireId;
+    }
+
+    static Service fromWireId(int wireId) throws ProtocolException {
+        for (Service service : values()) {
+            if (service.wireId == wireId) {
+                return service;
+            }
+        }
+        throw new ProtocolException("unknown service " + wireId);
     }
 }

@@ -36,6 +36,6 @@ public interface Transport {
      */
     CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout);
 
-    /** False from when the connection to a node breaks until it is made again. A hint: a paused node looks fine. */
+    /** False from when the connection to a node breaks until it is made again. A hint: a paused node looks fine for seconds. */
     boolean isConnected(String node);
 }

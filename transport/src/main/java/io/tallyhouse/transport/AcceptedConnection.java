@@ -1,0 +1,70 @@
+package io.tallyhouse.transport;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.transport.wire.Greeting;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.function.Consumer;
+
+/** The end of a connection that takes a peer's messages and calls, and writes the replies. */
+final class AcceptedConnection extends Connection {
+    private final Handshake handshake;
+    private final Handlers handlers;
+    private final Consumer<String> onPeerSeen;
+    private String peer = "";
+    private Service service = Service.CLUSTER;
+
+    AcceptedConnection(EventLoop thread, Handshake handshake, Handlers handlers, Consumer<String> onPeerSeen) {
+        super(thread);
+        this.handshake = handshake;
+        this.handlers = handlers;
+        this.onPeerSeen = onPeerSeen;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        writeNow(context.channel(), new Frame(Frame.Kind.HANDSHAKE, 0, handshake.challenge()));
+    }
+
+    @Override
+    boolean continueHandshake(Channel channel, Frame frame) throws IOException {
+        try {
+            Greeting greeting = handshake.checkGreeting(frame.payload());
+            peer = greeting.getFromNode();
+            service = Service.fromWireId(greeting.getService());
+        } catch (ProtocolException refusal) {
+            // The dialler logs the reason. Logging it here would let any stranger fill the log.
+            writeNow(channel, Frame.failure(0, Failure.UNAUTHENTICATED.because(String.valueOf(refusal.getMessage()))));
+            throw refusal;
+        }
+        writeNow(channel, new Frame(Frame.Kind.HANDSHAKE, 0, handshake.welcome()));
+        onPeerSeen.accept(peer);
+        return true;
+    }
+
+    @Override
+    void receive(Frame frame) throws ProtocolException {
+        long callId = frame.callId();
+        switch (frame.kind()) {
+            case MESSAGE -> handlers.deliver(peer, service, frame.payload());
+            case CALL ->
+                handlers.answer(
+                        peer,
+                        service,
+                        frame.payload(),
+                        reply -> reply(callId, reply),
+                        problem -> enqueue(Frame.failure(callId, problem)));
+            default -> throw new ProtocolException("a dialler sent " + frame.kind());
+        }
+    }
+
+    private void reply(long callId, ByteString reply) {
+        if (!enqueue(new Frame(Frame.Kind.REPLY, callId, reply))) {
+            enqueue(Frame.failure(callId, Failure.UNKNOWN.because("too many replies are waiting for " + peer)));
+        }
+    }
+}

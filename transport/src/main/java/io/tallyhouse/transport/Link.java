@@ -1,0 +1,137 @@
+package io.tallyhouse.transport;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one service's connection to one peer open. A virtual thread dials, because resolving a name blocks. */
+final class Link {
+    private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+    private static final long FIRST_RETRY_MS = 20;
+    private static final long SLOWEST_RETRY_MS = 500;
+
+    private final String peer;
+    private final HostAndPort address;
+    private final Service service;
+    private final Supplier<Handshake> handshakes;
+    private final EventLoop thread;
+    private final Bootstrap bootstrap;
+    private final Semaphore retryNow = new Semaphore(0);
+    private final Thread dialler;
+    private volatile @Nullable DialledConnection usable;
+    private volatile boolean connected;
+    private volatile String lastLogged = "";
+
+    Link(String peer, HostAndPort address, Service service, Supplier<Handshake> handshakes, IoThreads threads) {
+        this.peer = peer;
+        this.address = address;
+        this.service = service;
+        this.handshakes = handshakes;
+        this.thread = threads.next();
+        this.bootstrap = threads.dialler(thread);
+        // The peer is not yet known to be down, so messages may wait for the first attempt.
+        DialledConnection first = newConnection();
+        this.usable = first;
+        this.dialler = Thread.ofVirtual().name("dial-" + peer).unstarted(() -> keepConnected(first));
+        dialler.start();
+    }
+
+    void send(ByteString message) {
+        DialledConnection connection = usable;
+        if (connection != null) {
+            connection.enqueue(new Frame(Frame.Kind.MESSAGE, 0, message));
+        }
+    }
+
+    void call(ByteString request, CompletableFuture<ByteString> reply) {
+        DialledConnection connection = usable;
+        if (connection == null) {
+            reply.completeExceptionally(Calls.unreachable(peer));
+        } else {
+            connection.call(request, reply);
+        }
+    }
+
+    boolean isConnected() {
+        return connected;
+    }
+
+    void peerSeen() {
+        if (!connected) {
+            retryNow.release();
+        }
+    }
+
+    void close() {
+        dialler.interrupt();
+        // The I/O thread must outlive the dialler, unless a name server holds that up.
+        Uninterruptibles.joinUninterruptibly(dialler, 1, TimeUnit.SECONDS);
+    }
+
+    private DialledConnection newConnection() {
+        return new DialledConnection(thread, handshakes.get(), peer, service, connection -> {
+            usable = connection;
+            connected = true;
+            logChange("connected");
+        });
+    }
+
+    private void keepConnected(DialledConnection first) {
+        long retryMs = FIRST_RETRY_MS;
+        try {
+            for (DialledConnection connection = first; ; connection = newConnection()) {
+                boolean worked = useUntilClosed(connection);
+                retryMs = worked ? FIRST_RETRY_MS : Math.min(2 * retryMs, SLOWEST_RETRY_MS);
+                if (retryNow.tryAcquire(retryMs, TimeUnit.MILLISECONDS)) {
+                    retryNow.drainPermits();
+                }
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean useUntilClosed(DialledConnection connection) throws InterruptedException {
+        ChannelFuture dial = bootstrap
+                .clone()
+                .handler(connection)
+                .connect(new InetSocketAddress(address.getHost(), address.getPort()));
+        Channel channel = dial.channel();
+        CompletableFuture<String> endReason = new CompletableFuture<>();
+        var _ = channel.closeFuture().addListener(_ -> {
+            usable = null;
+            connected = false;
+            endReason.complete(connection.end());
+        });
+        try {
+            if (dial.await().isSuccess()) {
+                var _ = channel.closeFuture().await();
+            }
+        } finally {
+            var _ = channel.close();
+        }
+        logChange("unreachable: "
+                + (dial.isSuccess() ? endReason.join() : dial.cause().getMessage()));
+        return connection.isAuthenticated();
+    }
+
+    // One service speaks for all, as they share their fate.
+    private void logChange(String state) {
+        if (service == Service.CLUSTER && !state.equals(lastLogged)) {
+            lastLogged = state;
+            LOG.info("Node {} at {} is {}", peer, address, state);
+        }
+    }
+}

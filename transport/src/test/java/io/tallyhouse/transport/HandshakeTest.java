@@ -1,0 +1,42 @@
+package io.tallyhouse.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.transport.wire.Challenge;
+import io.tallyhouse.transport.wire.SignedGreeting;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class HandshakeTest {
+    private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(32));
+
+    private final Handshake dialler = new Handshake("a", SECRET);
+    private final Handshake acceptor = new Handshake("b", SECRET);
+
+    @Test
+    void aRecordedGreetingIsUselessOnAnotherConnection() throws IOException {
+        ByteString greeting = dialler.greet(acceptor.challenge(), "b", Service.RAFT);
+        assertThat(acceptor.checkGreeting(greeting).getFromNode()).isEqualTo("a");
+
+        Handshake later = new Handshake("b", SECRET);
+        later.challenge();
+        assertThatThrownBy(() -> later.checkGreeting(greeting)).hasMessageContaining("secrets differ");
+    }
+
+    @Test
+    void theDiallersOwnProofIsNoWelcome() throws IOException {
+        ByteString greeting = dialler.greet(acceptor.challenge(), "b", Service.RAFT);
+        assertThatThrownBy(() ->
+                        dialler.checkWelcome(SignedGreeting.parseFrom(greeting).getProof()))
+                .hasMessageContaining("secrets differ");
+    }
+
+    @Test
+    void anUnknownVersionIsRefused() {
+        ByteString future = Challenge.newBuilder().setProtocolVersion(2).build().toByteString();
+        assertThatThrownBy(() -> dialler.greet(future, "b", Service.RAFT)).hasMessageContaining("version");
+    }
+}

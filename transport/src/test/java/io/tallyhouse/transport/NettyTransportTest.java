@@ -1,0 +1,129 @@
+package io.tallyhouse.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class NettyTransportTest extends TransportContract {
+    private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(32));
+
+    private final Map<String, NettyTransport> running = new HashMap<>();
+    private final Map<String, String> addresses = new HashMap<>();
+
+    private static InetSocketAddress loopback(int port) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+
+    @Override
+    Transport start(String node) throws IOException {
+        NettyTransport transport = new NettyTransport(node, loopback(0), SECRET);
+        running.put(node, transport);
+        addresses.put(node, "127.0.0.1:" + transport.port());
+        running.values().forEach(each -> each.setPeers(addresses));
+        return transport;
+    }
+
+    @Override
+    void stop(String node) {
+        running.remove(node).close();
+    }
+
+    @AfterEach
+    void stopAll() {
+        running.values().forEach(NettyTransport::close);
+    }
+
+    @Test
+    void reconnectsToTheSameAddress() throws IOException {
+        int port = running.get("b").port();
+        stop("b");
+        await().until(() -> !a.isConnected("b"));
+        running.put("b", new NettyTransport("b", loopback(port), SECRET));
+        await().until(() -> a.isConnected("b"));
+    }
+
+    @Test
+    void aNodeWithAnotherSecretIsNeitherHeardNorBelieved() throws IOException {
+        b.onCall(Service.QUERY, ECHO);
+        try (NettyTransport stranger = new NettyTransport("c", loopback(0), new ClusterSecret("x".repeat(32)))) {
+            stranger.onCall(Service.QUERY, ECHO);
+            stranger.setPeers(addresses);
+            running.get("a").setPeers(Map.of("c", "127.0.0.1:" + stranger.port()));
+            assertUnavailable(stranger.call("b", Service.QUERY, PING, PATIENCE));
+            assertUnavailable(a.call("c", Service.QUERY, PING, PATIENCE));
+        }
+    }
+
+    @Test
+    void aMessageNeverReachesAnotherNodeAtItsAddress() {
+        b.onCall(Service.QUERY, ECHO);
+        running.get("a").setPeers(Map.of("c", addresses.get("b")));
+        assertUnavailable(a.call("c", Service.QUERY, PING, PATIENCE));
+    }
+
+    @Test
+    void anUnresolvableAddressIsUnavailable() {
+        running.get("a").setPeers(Map.of("c", "[::zz]:1"));
+        assertUnavailable(a.call("c", Service.QUERY, PING, PATIENCE));
+    }
+
+    @Test
+    void aMessageWithoutAHandshakeEndsTheConnection() throws IOException {
+        AtomicInteger delivered = new AtomicInteger();
+        b.onMessage(Service.CLUSTER, (_, _) -> delivered.incrementAndGet());
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), running.get("b").port())) {
+            Frame message = new Frame(Frame.Kind.MESSAGE, 0, PING);
+            socket.getOutputStream().write(ByteBufUtil.getBytes(message.writeTo(message.writeTo(Unpooled.buffer()))));
+            socket.getInputStream().readAllBytes();
+        }
+        assertThat(delivered).hasValue(0);
+    }
+
+    @Test
+    void bytesWaitingForAStuckPeerAreBounded() {
+        CountDownLatch stuck = new CountDownLatch(1);
+        b.onCall(Service.QUERY, (_, _) -> {
+            Uninterruptibles.awaitUninterruptibly(stuck);
+            return CompletableFuture.completedFuture(PING);
+        });
+        ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
+        List<CompletableFuture<ByteString>> replies =
+                Stream.generate(() -> callB(megabyte)).limit(400).toList();
+        stuck.countDown();
+
+        assertThat(replies.getFirst().join()).isEqualTo(PING);
+        assertThat(failureOf(replies.getLast())).hasMessageContaining("too many bytes");
+    }
+
+    @Test
+    void aBusyPortIsAClearError() {
+        assertThatThrownBy(
+                        () -> new NettyTransport("c", loopback(running.get("a").port()), SECRET))
+                .hasMessageContaining("cannot listen on");
+    }
+
+    private static void assertUnavailable(CompletableFuture<ByteString> reply) {
+        assertThat(failureOf(reply).failure()).isEqualTo(Failure.UNAVAILABLE);
+    }
+}
