@@ -1,0 +1,86 @@
+package io.tallyhouse.model.store;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/** Reads an object in ranges that double while the reader goes straight on, so a seek wastes little. */
+final class RangedInputStream extends SeekableInputStream {
+    private static final int FIRST_RANGE_BYTES = 64 << 10;
+    private static final int MAX_RANGE_BYTES = 2 << 20;
+
+    private final ObjectStore store;
+    private final StoredObject object;
+    private byte[] range = new byte[0];
+    private long rangeStart;
+    private long position;
+
+    RangedInputStream(ObjectStore store, StoredObject object) {
+        this.store = store;
+        this.object = object;
+    }
+
+    @Override
+    public long getPos() {
+        return position;
+    }
+
+    @Override
+    public void seek(long target) throws IOException {
+        if (target < 0 || target > object.size()) {
+            throw new EOFException("position " + target + " is outside " + object.key());
+        }
+        position = target;
+    }
+
+    @Override
+    public int read() throws IOException {
+        return fill(1) ? Byte.toUnsignedInt(range[(int) (position++ - rangeStart)]) : -1;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, target.length);
+        if (length == 0) {
+            return 0;
+        }
+        if (!fill(length)) {
+            return -1;
+        }
+        int from = (int) (position - rangeStart);
+        int count = Math.min(length, range.length - from);
+        System.arraycopy(range, from, target, offset, count);
+        position += count;
+        return count;
+    }
+
+    @Override
+    public long skip(long count) {
+        long skipped = Math.clamp(count, 0, object.size() - position);
+        position += skipped;
+        return skipped;
+    }
+
+    private boolean fill(int wantedBytes) throws IOException {
+        long rangeEnd = rangeStart + range.length;
+        if (position >= rangeStart && position < rangeEnd) {
+            return true;
+        }
+        if (position == object.size()) {
+            return false;
+        }
+        int ahead = position == rangeEnd ? 2 * range.length : 0;
+        int bytes = Math.clamp(Math.max(ahead, wantedBytes), FIRST_RANGE_BYTES, MAX_RANGE_BYTES);
+        byte[] next = new byte[(int) Math.min(bytes, object.size() - position)];
+        try (InputStream content = store.read(object, position, next.length)) {
+            if (content.readNBytes(next, 0, next.length) < next.length) {
+                throw new EOFException(object.key() + " ended early");
+            }
+        }
+        range = next;
+        rangeStart = position;
+        return true;
+    }
+}

@@ -1,0 +1,53 @@
+package io.tallyhouse.model.store;
+
+import com.google.common.base.Suppliers;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/** One object, for Iceberg's readers. */
+public final class StoreInputFile implements InputFile {
+    private final ObjectStore store;
+    private final String key;
+    private final Supplier<Optional<StoredObject>> found;
+
+    StoreInputFile(ObjectStore store, String key) {
+        this.store = store;
+        this.key = key;
+        this.found = Suppliers.memoize(() -> store.stat(key));
+    }
+
+    public StoreInputFile(ObjectStore store, StoredObject object) {
+        this.store = store;
+        this.key = object.key();
+        this.found = () -> Optional.of(object);
+    }
+
+    /** The write that every stream of this file reads; {@code NOT_FOUND} if there is none. */
+    public StoredObject object() {
+        return found.get().orElseThrow(() -> Failure.NOT_FOUND.because(location() + " does not exist"));
+    }
+
+    @Override
+    public long getLength() {
+        return object().size();
+    }
+
+    @Override
+    public SeekableInputStream newStream() {
+        return new RangedInputStream(store, object());
+    }
+
+    @Override
+    public String location() {
+        return TableId.BUCKET_URI + key;
+    }
+
+    @Override
+    public boolean exists() {
+        return found.get().isPresent();
+    }
+}

@@ -1,0 +1,48 @@
+package io.tallyhouse.model.store;
+
+import io.tallyhouse.model.TableId;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** One new object, for Iceberg's writers. It exists once its stream has been closed. */
+public final class StoreOutputFile implements OutputFile {
+    private final ObjectStore store;
+    private final String key;
+    private @Nullable UploadStream upload;
+
+    StoreOutputFile(ObjectStore store, String key) {
+        this.store = store;
+        this.key = key;
+    }
+
+    /** What was written. Call after closing the stream. */
+    public StoredObject object() {
+        if (upload == null) {
+            throw new IllegalStateException(key + " has not been written");
+        }
+        return upload.stored();
+    }
+
+    @Override
+    public PositionOutputStream create() {
+        upload = new UploadStream(store, key);
+        return upload;
+    }
+
+    /** Keys are write-once, so closing the stream fails if the key holds other bytes. */
+    @Override
+    public PositionOutputStream createOrOverwrite() {
+        return create();
+    }
+
+    @Override
+    public String location() {
+        return TableId.BUCKET_URI + key;
+    }
+
+    @Override
+    public StoreInputFile toInputFile() {
+        return new StoreInputFile(store, object());
+    }
+}
