@@ -12,6 +12,7 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * What it takes to read or write a table's file entries: its current schema, and every spec bound to it.
@@ -26,7 +27,8 @@ public record TableLayout(
         Schema schema = SchemaParser.fromJson(schemaJson);
         Map<Integer, PartitionSpec> bound = specs.stream()
                 .collect(ImmutableMap.toImmutableMap(
-                        DefinitionPart::getId, spec -> PartitionSpecParser.fromJson(schema, spec.getJson())));
+                        DefinitionPart::getId,
+                        spec -> JsonUtil.parse(spec.getJson(), json -> PartitionSpecParser.fromJson(schema, json))));
         return new TableLayout(definition, schema, bound, measuredColumns(schema));
     }
 

@@ -1,0 +1,62 @@
+package io.tallyhouse.model.catalog;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import org.apache.iceberg.types.Type;
+
+/** Column bounds in Iceberg's binary form. A bound written before a column was widened stays valid after. */
+public final class Bounds {
+    private Bounds() {}
+
+    public static BoundOrder orderOf(Type type) {
+        return switch (type.typeId()) {
+            case INTEGER, LONG, DATE, TIME, TIMESTAMP, TIMESTAMP_NANO -> BoundOrder.LITTLE_ENDIAN_INTEGER;
+            case FLOAT, DOUBLE -> BoundOrder.FLOATING_POINT;
+            case DECIMAL -> BoundOrder.BIG_ENDIAN_INTEGER;
+            default -> BoundOrder.UNSIGNED_BYTES;
+        };
+    }
+
+    /** Whether a reader could decode it as this type. */
+    public static boolean fits(Type type, ByteString bound) {
+        int size = bound.size();
+        return switch (type.typeId()) {
+            case BOOLEAN -> size == 1;
+            case INTEGER, DATE, FLOAT -> size == Integer.BYTES;
+            case LONG, DOUBLE -> size == Integer.BYTES || size == Long.BYTES;
+            case TIME, TIMESTAMP, TIMESTAMP_NANO -> size == Long.BYTES;
+            case UUID -> size == 2 * Long.BYTES;
+            case DECIMAL -> size > 0 && size <= 2 * Long.BYTES;
+            case STRING -> bound.isValidUtf8();
+            default -> true;
+        };
+    }
+
+    public static int compare(BoundOrder order, ByteString left, ByteString right) {
+        return switch (order) {
+            case LITTLE_ENDIAN_INTEGER -> Long.compare(integer(left), integer(right));
+            case FLOATING_POINT -> Double.compare(floating(left), floating(right));
+            case BIG_ENDIAN_INTEGER ->
+                new BigInteger(left.toByteArray()).compareTo(new BigInteger(right.toByteArray()));
+            case UNSIGNED_BYTES, UNRECOGNIZED ->
+                ByteString.unsignedLexicographicalComparator().compare(left, right);
+        };
+    }
+
+    static boolean isNan(BoundOrder order, ByteString bound) {
+        return order == BoundOrder.FLOATING_POINT && Double.isNaN(floating(bound));
+    }
+
+    private static long integer(ByteString bound) {
+        long value = bound.byteAt(bound.size() - 1);
+        for (int position = bound.size() - 2; position >= 0; position--) {
+            value = value << Byte.SIZE | Byte.toUnsignedLong(bound.byteAt(position));
+        }
+        return value;
+    }
+
+    private static double floating(ByteString bound) {
+        long bits = integer(bound);
+        return bound.size() == Float.BYTES ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits);
+    }
+}

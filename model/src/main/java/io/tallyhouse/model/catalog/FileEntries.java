@@ -1,0 +1,166 @@
+package io.tallyhouse.model.catalog;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between Iceberg's description of a file and the catalog's. Sequence numbers are the caller's to carry. */
+public final class FileEntries {
+    private static final int MAX_PARTITION_BYTES = 2048;
+    private static final int MAX_LIST_LENGTH = 10_000;
+
+    /** Small enough that a table's totals cannot overflow. */
+    private static final long MAX_RECORDS = 1L << 38;
+
+    private static final int DELETED_PATH = MetadataColumns.DELETE_FILE_PATH.fieldId();
+    private static final Map<Integer, Type> POSITION_DELETE_COLUMNS = ImmutableMap.of(
+            MetadataColumns.DELETE_FILE_POS.fieldId(), Types.LongType.get(), DELETED_PATH, Types.StringType.get());
+
+    private FileEntries() {}
+
+    /** Checks all that can be checked without I/O; a bad file is {@code INVALID}. */
+    public static FileEntry of(TableId table, TableLayout layout, ContentFile<?> file) {
+        FileEntry.Builder entry = FileEntry.newBuilder()
+                .setPath(TablePaths.committable(table, file.location()))
+                .setFormat(formatName(file))
+                .setSpecId(file.specId())
+                .setPartition(Partitions.encode(layout.spec(file.specId()), file.partition()))
+                .setRecordCount(file.recordCount())
+                .setSizeBytes(file.fileSizeInBytes());
+        require(file.recordCount() >= 0 && file.recordCount() <= MAX_RECORDS, file, "an impossible record count");
+        require(entry.getPartition().size() <= MAX_PARTITION_BYTES, file, "partition values of over 2 KB");
+        // Split offsets only speed up planning, so too many are dropped.
+        if (file.splitOffsets() != null && file.splitOffsets().size() <= MAX_LIST_LENGTH) {
+            entry.addAllSplitOffsets(file.splitOffsets());
+        }
+        if (file.keyMetadata() != null) {
+            require(file.keyMetadata().remaining() <= MAX_LIST_LENGTH, file, "key metadata of over 10 KB");
+            entry.setKeyMetadata(ByteString.copyFrom(file.keyMetadata().duplicate()));
+        }
+        if (file.sortOrderId() != null) {
+            entry.setSortOrderId(file.sortOrderId());
+        }
+        switch (file.content()) {
+            case DATA -> entry.addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
+            case POSITION_DELETES -> describePositionDeletes(table, (DeleteFile) file, entry);
+            case EQUALITY_DELETES -> describeEqualityDeletes(layout, file, entry);
+            default -> throw Failure.INVALID.because("'%s' is not a data or delete file".formatted(file.location()));
+        }
+        return entry.build();
+    }
+
+    public static ContentFile<?> toContentFile(TableId table, TableLayout layout, FileEntry entry) {
+        return entry.getKind() == FileKind.DATA ? toDataFile(table, layout, entry) : toDeleteFile(table, layout, entry);
+    }
+
+    public static DataFile toDataFile(TableId table, TableLayout layout, FileEntry entry) {
+        PartitionSpec spec = layout.spec(entry.getSpecId());
+        DataFiles.Builder file = DataFiles.builder(spec)
+                .withPath(TablePaths.uri(table, entry.getPath()))
+                .withFormat(format(entry))
+                .withPartition(Partitions.decode(spec, entry.getPartition()))
+                .withFileSizeInBytes(entry.getSizeBytes())
+                .withMetrics(FileMetrics.toIceberg(entry))
+                .withSplitOffsets(splitOffsets(entry))
+                .withEncryptionKeyMetadata(keyMetadata(entry));
+        if (entry.hasSortOrderId()) {
+            file.withSortOrderId(entry.getSortOrderId());
+        }
+        return file.build();
+    }
+
+    public static DeleteFile toDeleteFile(TableId table, TableLayout layout, FileEntry entry) {
+        PartitionSpec spec = layout.spec(entry.getSpecId());
+        FileMetadata.Builder file = FileMetadata.deleteFileBuilder(spec)
+                .withPath(TablePaths.uri(table, entry.getPath()))
+                .withFormat(format(entry))
+                .withPartition(Partitions.decode(spec, entry.getPartition()))
+                .withFileSizeInBytes(entry.getSizeBytes())
+                .withMetrics(FileMetrics.toIceberg(entry))
+                .withSplitOffsets(splitOffsets(entry))
+                .withEncryptionKeyMetadata(keyMetadata(entry));
+        if (entry.getKind() == FileKind.EQUALITY_DELETES) {
+            return file.ofEqualityDeletes(Ints.toArray(entry.getEqualityIdsList()))
+                    .build();
+        }
+        if (!entry.getReferencedPath().isEmpty()) {
+            file.withReferencedDataFile(TablePaths.uri(table, entry.getReferencedPath()));
+        }
+        return file.ofPositionDeletes().build();
+    }
+
+    public static FileFormat format(FileEntry entry) {
+        return entry.getFormat().isEmpty() ? FileFormat.PARQUET : FileFormat.fromString(entry.getFormat());
+    }
+
+    private static String formatName(ContentFile<?> file) {
+        return switch (file.format()) {
+            case PARQUET -> "";
+            case AVRO, ORC -> file.format().name();
+            default ->
+                throw Failure.INVALID.because("file '%s' is not Parquet, Avro or ORC".formatted(file.location()));
+        };
+    }
+
+    private static void describePositionDeletes(TableId table, DeleteFile file, FileEntry.Builder entry) {
+        entry.setKind(FileKind.POSITION_DELETES).addAllColumns(FileMetrics.of(file, POSITION_DELETE_COLUMNS));
+        String referenced = file.referencedDataFile();
+        for (ColumnMetrics column : entry.getColumnsList()) {
+            if (referenced == null
+                    && column.getFieldId() == DELETED_PATH
+                    && column.hasLower()
+                    && column.getLower().equals(column.getUpper())) {
+                referenced = column.getLower().toStringUtf8();
+            }
+        }
+        if (referenced != null) {
+            entry.setReferencedPath(TablePaths.committable(table, referenced));
+        }
+    }
+
+    private static void describeEqualityDeletes(TableLayout layout, ContentFile<?> file, FileEntry.Builder entry) {
+        List<Integer> ids = file.equalityFieldIds() == null ? List.of() : file.equalityFieldIds();
+        require(!ids.isEmpty() && ids.size() <= MAX_LIST_LENGTH, file, "no usable equality-ids");
+        for (int fieldId : ids) {
+            require(
+                    fieldId > 0 && fieldId <= layout.definition().getLastColumnId(),
+                    file,
+                    "an equality id that names no column");
+        }
+        entry.setKind(FileKind.EQUALITY_DELETES)
+                .addAllEqualityIds(ids)
+                .addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
+    }
+
+    private static @Nullable List<Long> splitOffsets(FileEntry entry) {
+        return entry.getSplitOffsetsCount() == 0 ? null : entry.getSplitOffsetsList();
+    }
+
+    private static @Nullable ByteBuffer keyMetadata(FileEntry entry) {
+        return entry.getKeyMetadata().isEmpty()
+                ? null
+                : ByteBuffer.wrap(entry.getKeyMetadata().toByteArray());
+    }
+
+    private static void require(boolean condition, ContentFile<?> file, String problem) {
+        if (!condition) {
+            throw Failure.INVALID.because("file '%s' has %s".formatted(file.location(), problem));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.tallyhouse.model.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Partition values as bytes that sort as the values do, and that stay the same when a column is widened. No encoding
+ * of a spec is a prefix of another. An unpartitioned file's is empty.
+ */
+public final class Partitions {
+    private static final byte NULL = 0;
+    private static final byte WORD = 1;
+    private static final byte TWO_WORDS = 2;
+    private static final byte BYTES = 3;
+
+    /** In a byte string, zero is followed by one of these. */
+    private static final byte END = 0;
+
+    private static final byte ESCAPED_ZERO = 1;
+
+    private Partitions() {}
+
+    public static ByteString encode(PartitionSpec spec, StructLike partition) {
+        if (spec.isUnpartitioned()) {
+            return ByteString.EMPTY;
+        }
+        ByteArrayDataOutput out = ByteStreams.newDataOutput();
+        for (int position = 0; position < spec.fields().size(); position++) {
+            write(out, partition.get(position, Object.class));
+        }
+        return ByteString.copyFrom(out.toByteArray());
+    }
+
+    /** What the encodings of all partitions with this first value start with. */
+    public static byte[] encodeLeading(Object value) {
+        ByteArrayDataOutput out = ByteStreams.newDataOutput();
+        write(out, value);
+        return out.toByteArray();
+    }
+
+    /** In Iceberg's internal types. A field whose source column has been dropped is null. */
+    public static PartitionData decode(PartitionSpec spec, ByteString encoded) {
+        PartitionData partition = new PartitionData(spec.partitionType());
+        List<Types.NestedField> fields = spec.partitionType().fields();
+        ByteBuffer in = encoded.asReadOnlyByteBuffer();
+        for (int position = 0; in.hasRemaining(); position++) {
+            partition.set(position, read(in, fields.get(position).type()));
+        }
+        return partition;
+    }
+
+    private static void write(ByteArrayDataOutput out, @Nullable Object value) {
+        switch (value) {
+            case null -> out.write(NULL);
+            case Boolean flag -> writeWord(out, flag ? 1 : 0);
+            case Integer number -> writeWord(out, number);
+            case Long number -> writeWord(out, number);
+            case Float number -> writeWord(out, flipNegative(Double.doubleToLongBits(number)));
+            case Double number -> writeWord(out, flipNegative(Double.doubleToLongBits(number)));
+            case BigDecimal number -> {
+                out.write(TWO_WORDS);
+                out.writeLong(number.unscaledValue().shiftRight(Long.SIZE).longValueExact() ^ Long.MIN_VALUE);
+                out.writeLong(number.unscaledValue().longValue());
+            }
+            case CharSequence text -> writeBytes(out, text.toString().getBytes(UTF_8));
+            case UUID uuid -> writeBytes(out, UUIDUtil.convert(uuid));
+            case ByteBuffer bytes -> writeBytes(out, ByteBuffers.toByteArray(bytes));
+            case byte[] bytes -> writeBytes(out, bytes);
+            default -> throw new IllegalArgumentException("not a partition value: " + value.getClass());
+        }
+    }
+
+    private static void writeWord(ByteArrayDataOutput out, long word) {
+        out.write(WORD);
+        out.writeLong(word ^ Long.MIN_VALUE);
+    }
+
+    private static void writeBytes(ByteArrayDataOutput out, byte[] bytes) {
+        out.write(BYTES);
+        for (byte next : bytes) {
+            out.write(next);
+            if (next == 0) {
+                out.write(ESCAPED_ZERO);
+            }
+        }
+        out.write(0);
+        out.write(END);
+    }
+
+    private static @Nullable Object read(ByteBuffer in, Type type) {
+        byte tag = in.get();
+        return switch (tag) {
+            case NULL -> null;
+            case WORD -> fromWord(in.getLong() ^ Long.MIN_VALUE, type);
+            case TWO_WORDS -> readDecimal(in, type);
+            case BYTES -> readBytes(in, type);
+            default -> throw new IllegalStateException("unknown partition value tag " + tag);
+        };
+    }
+
+    private static @Nullable Object fromWord(long word, Type type) {
+        return switch (type.typeId()) {
+            case UNKNOWN -> null;
+            case BOOLEAN -> word != 0;
+            case INTEGER, DATE -> Math.toIntExact(word);
+            case FLOAT -> (float) Double.longBitsToDouble(flipNegative(word));
+            case DOUBLE -> Double.longBitsToDouble(flipNegative(word));
+            default -> word;
+        };
+    }
+
+    private static @Nullable BigDecimal readDecimal(ByteBuffer in, Type type) {
+        byte[] unscaled = new byte[2 * Long.BYTES];
+        in.get(unscaled);
+        unscaled[0] ^= Byte.MIN_VALUE;
+        return type instanceof Types.DecimalType decimal
+                ? new BigDecimal(new BigInteger(unscaled), decimal.scale())
+                : null;
+    }
+
+    private static @Nullable Object readBytes(ByteBuffer in, Type type) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (byte next = in.get(); next != 0 || in.get() != END; next = in.get()) {
+            bytes.write(next);
+        }
+        return switch (type.typeId()) {
+            case UNKNOWN -> null;
+            case STRING -> bytes.toString(UTF_8);
+            default -> Conversions.fromByteBuffer(type, ByteBuffer.wrap(bytes.toByteArray()));
+        };
+    }
+
+    /** Makes a double's bits compare, as a signed long, like the double. It is its own inverse. */
+    private static long flipNegative(long bits) {
+        return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+    }
+}

@@ -1,0 +1,67 @@
+package io.tallyhouse.model.catalog;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+
+/** Converts between the three forms of a file's name: its URI, its object key, and its path within the table. */
+public final class TablePaths {
+    /** Where the parts of multipart uploads lie in a table's location. */
+    public static final String UPLOADS = "uploads/";
+
+    /** Some readers cut a URI at these, and would read another file than the one that was checked. */
+    private static final CharMatcher AMBIGUOUS = CharMatcher.anyOf("?#\\").or(CharMatcher.javaIsoControl());
+
+    private static final Splitter SEGMENTS = Splitter.on('/');
+    private static final int MAX_PATH_BYTES =
+            ObjectStore.MAX_KEY_BYTES - new TableId(1, 1, 0).keyPrefix().length();
+
+    private TablePaths() {}
+
+    /** The path of a file that a tenant may commit; anything else, a second spelling included, is {@code INVALID}. */
+    public static String committable(TableId table, String uri) {
+        String prefix = uri(table, "");
+        if (!uri.startsWith(prefix)) {
+            throw Failure.INVALID.because("file '%s' is outside the table's location %s".formatted(uri, prefix));
+        }
+        String path = uri.substring(prefix.length());
+        if (path.startsWith(UPLOADS) || path.startsWith(RenderedObjects.DIRECTORY)) {
+            throw Failure.INVALID.because("file '%s' is in a reserved directory".formatted(uri));
+        }
+        if (!isPlain(path)) {
+            throw Failure.INVALID.because(
+                    "file path '%s' is not plain: it is too long, or has an empty, '.' or '..' segment, '?', '#', '\\' or a control character"
+                            .formatted(uri));
+        }
+        return path;
+    }
+
+    public static String uri(TableId table, String path) {
+        return TableId.BUCKET_URI + key(table, path);
+    }
+
+    public static String key(TableId table, String path) {
+        return table.keyPrefix() + path;
+    }
+
+    public static String pathOfKey(String objectKey) {
+        return objectKey.substring(objectKey.indexOf('/') + 1);
+    }
+
+    private static boolean isPlain(String path) {
+        for (String segment : SEGMENTS.split(path)) {
+            if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
+                return false;
+            }
+        }
+        try {
+            return AMBIGUOUS.matchesNoneOf(path) && Utf8.encodedLength(path) <= MAX_PATH_BYTES;
+        } catch (IllegalArgumentException unpairedSurrogate) {
+            return false;
+        }
+    }
+}
