@@ -1,0 +1,61 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The names of tables and views, from any node. A change that is resent with its request key gets the first answer,
+ * and one that fails with anything but {@code UNKNOWN} changed nothing.
+ */
+public interface Names {
+    /** Tables and views share one set of names, but each is invisible to calls for the other. */
+    enum Kind {
+        TABLE,
+        VIEW;
+
+        public RequestException missing(TableName name) {
+            String dotted = String.join(".", name.getNamespaceList()) + "." + name.getName();
+            return this == TABLE
+                    ? Failure.NO_SUCH_TABLE.because("Table does not exist: " + dotted)
+                    : Failure.NO_SUCH_VIEW.because("View does not exist: " + dotted);
+        }
+    }
+
+    /** A linearizable read that bypasses the cache. */
+    Optional<TableId> find(Tenant tenant, Kind kind, TableName name);
+
+    /**
+     * Runs a call on the table that has the name. The id comes from a cache, so the call must hand the reference to
+     * the table's shard before it answers or changes anything: on {@code NO_SUCH_TABLE} it is run again with a fresh id.
+     */
+    <T> T onTable(Tenant tenant, Kind kind, TableName name, Function<TableRef, T> call);
+
+    /** @param definition gets the new id, from which the location follows */
+    TableId create(
+            Tenant tenant,
+            Kind kind,
+            TableName name,
+            Function<TableId, DefinitionChange> definition,
+            Optional<RequestKey> key);
+
+    /** Creates a table with no name. The one that it is meant to get must be free now, but is not reserved. */
+    TableId stage(Tenant tenant, TableName intended, Function<TableId, DefinitionChange> definition);
+
+    /** Gives a staged table its first name. */
+    void publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key);
+
+    void rename(Tenant tenant, Kind kind, TableName from, TableName to, Optional<RequestKey> key);
+
+    void drop(Tenant tenant, Kind kind, TableName name, Optional<RequestKey> key);
+
+    /** The names in a namespace that sort above {@code after}. */
+    Page<String> list(Tenant tenant, Kind kind, List<String> namespace, String after, int limit);
+}

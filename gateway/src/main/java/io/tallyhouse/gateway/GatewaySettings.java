@@ -1,0 +1,21 @@
+package io.tallyhouse.gateway;
+
+import io.tallyhouse.model.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The options of the HTTP front. */
+public final class GatewaySettings {
+    public static final Setting<Long> MAX_BODY_BYTES =
+            Setting.bytes("http.max-body-bytes", 32 << 20, "The largest request body.");
+    public static final Setting<Long> BUFFER_BYTES = Setting.bytes(
+            "http.buffer-bytes", 256 << 20, "Memory for requests in progress; one tenant may use half of it.");
+    public static final Setting<Duration> IDLE =
+            Setting.seconds("http.idle-seconds", 300, "How long a connection may take to deliver its next request.");
+    public static final Setting<Duration> TOKEN_LIFETIME =
+            Setting.seconds("token.seconds", 3600, "How long an access token lasts.");
+
+    public static final List<Setting<?>> ALL = List.of(MAX_BODY_BYTES, BUFFER_BYTES, IDLE, TOKEN_LIFETIME);
+
+    private GatewaySettings() {}
+}

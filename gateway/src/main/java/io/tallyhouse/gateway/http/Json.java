@@ -1,0 +1,81 @@
+package io.tallyhouse.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.model.Failure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Reads untrusted JSON within fixed limits, and writes replies. */
+public final class Json {
+    /** Each level of a nested column takes three, and Iceberg's parsers recurse. */
+    public static final int MAX_DEPTH = 200;
+    /** Bounds the memory that the tree of a body of tiny values can take. */
+    public static final int MAX_TOKENS = 4_000_000;
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_DEPTH)
+                            .maxTokenCount(MAX_TOKENS)
+                            .build())
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .propertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+            .build();
+
+    /** Writes one JSON value. */
+    public interface Writer {
+        void writeTo(JsonGenerator json) throws IOException;
+    }
+
+    private Json() {}
+
+    public static ObjectNode object() {
+        return MAPPER.createObjectNode();
+    }
+
+    public static ArrayNode array() {
+        return MAPPER.createArrayNode();
+    }
+
+    /** A record's components get kebab-case names. */
+    public static JsonNode tree(Object value) {
+        return MAPPER.valueToTree(value);
+    }
+
+    /** @param what names the input in a refusal */
+    public static JsonNode parse(byte[] text, String what) {
+        try {
+            return MAPPER.readTree(text);
+        } catch (StreamConstraintsException pastLimit) {
+            throw Failure.INVALID.because(what + " is past a JSON limit: " + pastLimit.getOriginalMessage());
+        } catch (JsonProcessingException malformed) {
+            throw Failure.INVALID.because(what + " is malformed JSON: " + malformed.getOriginalMessage());
+        } catch (IOException badEncoding) {
+            throw Failure.INVALID.because(what + " is malformed JSON: " + badEncoding.getMessage());
+        }
+    }
+
+    public static byte[] write(Writer writer) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(128);
+        try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
+            writer.writeTo(json);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        return bytes.toByteArray();
+    }
+}

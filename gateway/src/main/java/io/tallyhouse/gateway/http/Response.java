@@ -1,0 +1,87 @@
+package io.tallyhouse.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+
+/** A handler's answer. */
+public final class Response {
+    private static final int MAX_MESSAGE_CHARS = 2000;
+
+    private final FullHttpResponse message;
+
+    private Response(int status, byte[] body) {
+        message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    }
+
+    public static Response of(int status, String contentType, byte[] body) {
+        Response response = new Response(status, body);
+        response.message.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        response.message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return response;
+    }
+
+    public static Response json(byte[] encoded) {
+        return of(200, "application/json", encoded);
+    }
+
+    public static Response json(JsonNode tree) {
+        return streamed(json -> json.writeTree(tree));
+    }
+
+    /** Encodes a reply without building its tree. */
+    public static Response streamed(Json.Writer writer) {
+        return json(Json.write(writer));
+    }
+
+    public static Response noContent() {
+        return new Response(204, new byte[0]);
+    }
+
+    public static Response notModified() {
+        return new Response(304, new byte[0]);
+    }
+
+    public static Response error(RequestException refusal) {
+        Failure failure = refusal.failure();
+        Response response = error(failure.httpStatus(), failure.errorType(), refusal.getMessage());
+        return switch (failure) {
+            case UNAVAILABLE -> response.header("Retry-After", "1");
+            case UNAUTHENTICATED -> response.header("WWW-Authenticate", "Bearer");
+            default -> response;
+        };
+    }
+
+    /** Iceberg's error body. Messages may quote the request, so a long one is cut. */
+    public static Response error(int status, String type, String message) {
+        ObjectNode body = Json.object();
+        body.putObject("error")
+                .put("message", Ascii.truncate(message, MAX_MESSAGE_CHARS, "..."))
+                .put("type", type)
+                .put("code", status);
+        return json(body).status(status);
+    }
+
+    public Response status(int status) {
+        message.setStatus(HttpResponseStatus.valueOf(status));
+        return this;
+    }
+
+    public Response header(String name, String value) {
+        message.headers().set(name, value);
+        return this;
+    }
+
+    FullHttpResponse message() {
+        return message;
+    }
+}
