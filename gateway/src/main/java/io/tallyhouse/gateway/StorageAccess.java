@@ -2,22 +2,25 @@ package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tallyhouse.catalog.home.Tenant;
+import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.Role;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
-import java.net.URI;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Vends S3 credentials in Iceberg's forms.
  *
- * @param endpoint the S3 front that this node sends its clients to
+ * @param nodeId this node, whose own S3 front it prefers: a client that reached the one can reach the other
  */
-public record StorageAccess(CredentialIssuer issuer, URI endpoint) {
+public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nodeId) {
     /** Credentials for one table's location, as the properties of an Iceberg {@code FileIO}. */
     public record Grant(TableId table, Map<String, String> config) {
         /** The value of a reply's {@code storage-credentials}. */
@@ -53,11 +56,21 @@ public record StorageAccess(CredentialIssuer issuer, URI endpoint) {
         config.put(
                 "s3.session-token-expires-at-ms",
                 Long.toString(credentials.expiresAt().toEpochMilli()));
-        config.put("s3.endpoint", endpoint.toString());
+        List<String> endpoints = endpoints();
+        config.put("s3.endpoint", endpoints.getFirst());
+        config.put("tallyhouse.s3-endpoints", String.join(",", endpoints));
         config.put("s3.path-style-access", "true");
         // Java reads the first and PyIceberg the second. Without one, each would ask AWS.
         config.put("client.region", StorageCredentials.REGION);
         config.put("s3.region", StorageCredentials.REGION);
         return config;
+    }
+
+    private List<String> endpoints() {
+        return cluster.map().nodes().stream()
+                .filter(node -> node.roles().contains(Role.STORE))
+                .sorted(Comparator.comparing(node -> !node.id().equals(nodeId)))
+                .map(node -> node.s3Url().toString())
+                .toList();
     }
 }
