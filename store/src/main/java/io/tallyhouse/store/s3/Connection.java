@@ -1,0 +1,38 @@
+package io.tallyhouse.store.s3;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one socket's requests in order, on a virtual thread of its own. */
+record Connection(Channel channel, Inbound inbound, Dispatcher dispatcher, Duration idle, Duration stall)
+        implements Runnable {
+
+    @Override
+    public void run() {
+        try {
+            // Until a request has been accepted the peer could be anyone, so it gets the shorter wait.
+            Duration wait = stall;
+            while (serve(inbound.poll(wait.toNanos()))) {
+                wait = idle;
+            }
+        } finally {
+            inbound.close();
+            var _ = channel.close();
+        }
+    }
+
+    /** Whether the connection can take another request. */
+    private boolean serve(@Nullable HttpObject head) {
+        ReferenceCountUtil.release(head);
+        if (!(head instanceof HttpRequest request)) {
+            return false;
+        }
+        Exchange exchange = new Exchange(request, channel, inbound, stall);
+        dispatcher.serve(exchange);
+        return exchange.finish();
+    }
+}

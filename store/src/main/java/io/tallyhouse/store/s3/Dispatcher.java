@@ -1,0 +1,112 @@
+package io.tallyhouse.store.s3;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.StorageCredentials;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Takes a request through authentication to its operation, and turns any failure into S3's error reply. */
+final class Dispatcher {
+    private final Authenticator authenticator;
+    private final ObjectReads reads;
+    private final ObjectWrites writes;
+    private final Listings listings;
+    private final MultipartUploads uploads;
+    private final MeterRegistry meters;
+
+    Dispatcher(
+            Authenticator authenticator,
+            ObjectStore store,
+            RenderedObjects rendered,
+            long maxObjectBytes,
+            MeterRegistry meters) {
+        this.authenticator = authenticator;
+        this.reads = new ObjectReads(store, rendered);
+        this.writes = new ObjectWrites(store, maxObjectBytes);
+        this.listings = new Listings(store);
+        this.uploads = new MultipartUploads(store, writes, new SecureRandom(), maxObjectBytes);
+        this.meters = meters;
+    }
+
+    void serve(Exchange exchange) {
+        long startNanos = System.nanoTime();
+        String operationName = "UNKNOWN";
+        try {
+            Call call = authenticate(exchange);
+            Operation operation = Operation.of(exchange.request(), call.target());
+            operationName = operation.name();
+            checkNames(call.target());
+            run(operation, call);
+        } catch (IOException | RuntimeException problem) {
+            refuse(exchange, S3Exception.from(problem));
+        }
+        HttpResponseStatus status = exchange.status();
+        meters.timer(
+                        "s3.requests",
+                        "operation",
+                        operationName,
+                        "status",
+                        status == null ? "none" : status.codeAsText().toString())
+                .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private Call authenticate(Exchange exchange) {
+        try {
+            if (exchange.request().decoderResult().isFailure()) {
+                throw S3Error.INVALID_REQUEST.because("the request is not HTTP, or its line or headers exceed 16 KiB");
+            }
+            Target target = Target.parse(exchange.request().uri());
+            return new Call(exchange, target, authenticator.authenticate(exchange.request(), target));
+        } catch (S3Exception stranger) {
+            exchange.closeAfterReply();
+            throw stranger;
+        }
+    }
+
+    private static void checkNames(Target target) {
+        if (!target.bucket().equals(TableId.BUCKET)) {
+            throw S3Error.NO_SUCH_BUCKET.because("the only bucket is " + TableId.BUCKET + ", addressed in path style");
+        }
+        if (!target.key().isEmpty()) {
+            ObjectKeys.check(target.key());
+        }
+    }
+
+    private void run(Operation operation, Call call) throws IOException {
+        switch (operation) {
+            case GET_OBJECT, HEAD_OBJECT -> reads.get(call, operation == Operation.GET_OBJECT);
+            case PUT_OBJECT -> writes.put(call);
+            case DELETE_OBJECT -> Deletes.one(call);
+            case DELETE_OBJECTS -> Deletes.many(call);
+            case LIST_OBJECTS_V2 -> listings.list(call);
+            case CREATE_MULTIPART_UPLOAD -> uploads.create(call);
+            case UPLOAD_PART -> uploads.uploadPart(call);
+            case COMPLETE_MULTIPART_UPLOAD -> uploads.complete(call);
+            case ABORT_MULTIPART_UPLOAD -> uploads.abort(call);
+            case HEAD_BUCKET -> {
+                call.exchange().replyHeaders().set("x-amz-bucket-region", StorageCredentials.REGION);
+                call.exchange().send(HttpResponseStatus.OK);
+            }
+            // S3 writes us-east-1 as no constraint.
+            case GET_BUCKET_LOCATION -> call.exchange().send(HttpResponseStatus.OK, Xml.result("LocationConstraint"));
+        }
+    }
+
+    private static void refuse(Exchange exchange, S3Exception refusal) {
+        if (exchange.status() != null) {
+            exchange.abort();
+            return;
+        }
+        exchange.replyHeaders().clear();
+        try {
+            exchange.send(refusal.error().status(), refusal.toXml());
+        } catch (S3Exception clientGone) {
+            exchange.abort();
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.tallyhouse.store.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. */
+final class Exchange {
+    private final HttpRequest request;
+    private final Channel channel;
+    private final Duration stall;
+    private final Patience patience;
+    private final RequestBody body;
+    private final HttpHeaders replyHeaders = new DefaultHttpHeaders();
+    private @Nullable HttpResponseStatus status;
+    private boolean reusable;
+
+    Exchange(HttpRequest request, Channel channel, Inbound inbound, Duration stall) {
+        this.request = request;
+        this.channel = channel;
+        this.stall = stall;
+        this.patience = new Patience(stall);
+        this.body = new RequestBody(inbound, patience, HttpUtil.is100ContinueExpected(request) ? this::invite : null);
+        this.reusable = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    }
+
+    HttpRequest request() {
+        return request;
+    }
+
+    @Nullable
+    String header(CharSequence name) {
+        return request.headers().get(name);
+    }
+
+    InputStream body() {
+        return body;
+    }
+
+    HttpHeaders replyHeaders() {
+        return replyHeaders;
+    }
+
+    /** Null until the reply has begun. */
+    @Nullable
+    HttpResponseStatus status() {
+        return status;
+    }
+
+    void send(HttpResponseStatus replyStatus) {
+        send(replyStatus, new byte[0]);
+    }
+
+    void send(HttpResponseStatus replyStatus, Xml document) {
+        replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_XML);
+        send(replyStatus, (Xml.DECLARATION + document).getBytes(UTF_8));
+    }
+
+    void send(HttpResponseStatus replyStatus, byte[] content) {
+        if (!replyHeaders.contains(HttpHeaderNames.CONTENT_LENGTH)) {
+            replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+        }
+        settle(replyStatus);
+        transmit(
+                new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1,
+                        replyStatus,
+                        Unpooled.wrappedBuffer(content),
+                        replyHeaders,
+                        LastHttpContent.EMPTY_LAST_CONTENT.trailingHeaders()),
+                content.length);
+    }
+
+    void begin(HttpResponseStatus replyStatus) {
+        if (!replyHeaders.contains(HttpHeaderNames.CONTENT_LENGTH)) {
+            replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        settle(replyStatus);
+        transmit(new DefaultHttpResponse(HttpVersion.HTTP_1_1, replyStatus, replyHeaders), 0);
+    }
+
+    /** Returns once the socket has taken the bytes, so the array can be used again. */
+    void write(byte[] content, int length) {
+        transmit(new DefaultHttpContent(Unpooled.wrappedBuffer(content, 0, length)), length);
+    }
+
+    void end() {
+        transmit(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+    }
+
+    void closeAfterReply() {
+        reusable = false;
+    }
+
+    /** The only way left to say that a reply which has begun is not whole. */
+    void abort() {
+        reusable = false;
+        var _ = channel.close();
+    }
+
+    /**
+     * Tells whether another request may follow. An unread body is taken first even if none may: closing on it would
+     * reset the connection, and the client would see that instead of our reply.
+     */
+    boolean finish() {
+        return body.discard(stall) && reusable;
+    }
+
+    private void invite() {
+        transmit(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0);
+    }
+
+    private void settle(HttpResponseStatus replyStatus) {
+        status = replyStatus;
+        reusable = reusable && (body.hasArrived() || !announcesBody());
+        if (!reusable) {
+            replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        }
+    }
+
+    private boolean announcesBody() {
+        return HttpUtil.isTransferEncodingChunked(request) || HttpUtil.getContentLength(request, 0L) > 0;
+    }
+
+    private void transmit(HttpObject message, int bytes) {
+        long startNanos = System.nanoTime();
+        ChannelFuture written = channel.writeAndFlush(message);
+        // The piece earns its time beforehand, as we cannot see it leave bit by bit.
+        patience.waited(0, bytes);
+        if (!written.awaitUninterruptibly(patience.remainingNanos(), TimeUnit.NANOSECONDS) || !written.isSuccess()) {
+            abort();
+            throw S3Error.REQUEST_TIMEOUT.because("the client stopped reading");
+        }
+        patience.waited(System.nanoTime() - startNanos, 0);
+    }
+}

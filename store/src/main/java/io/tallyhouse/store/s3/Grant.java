@@ -1,0 +1,53 @@
+package io.tallyhouse.store.s3;
+
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.RenderedObjects;
+import java.time.Instant;
+
+/** What a request's credentials allow. Every check is made on names alone, so a refusal tells nothing of what exists. */
+record Grant(TableId table, boolean writable, Instant expiresAt) {
+    /** Where the parts of multipart uploads lie in a table's location. Tenants cannot reach it. */
+    static final String UPLOADS_DIRECTORY = "uploads/";
+
+    /** The key's path in the table's location; empty for the location itself, with or without its slash. */
+    String readablePath(String key) {
+        String path = pathInLocation(key);
+        if (path.startsWith(UPLOADS_DIRECTORY)) {
+            throw S3Error.ACCESS_DENIED.because(UPLOADS_DIRECTORY + " is reserved for multipart uploads");
+        }
+        return path;
+    }
+
+    void checkDelete(String key) {
+        readablePath(key);
+        if (!writable) {
+            throw S3Error.ACCESS_DENIED.because("these credentials are read-only");
+        }
+    }
+
+    void checkWrite(String key) {
+        checkDelete(key);
+        if (!key.startsWith(table.keyPrefix())) {
+            throw outside();
+        }
+        // Clients restore a directory's marker after deleting from it, and markers are never stored.
+        if (pathInLocation(key).startsWith(RenderedObjects.DIRECTORY) && !ObjectKeys.isDirectoryMarker(key)) {
+            throw S3Error.ACCESS_DENIED.because(RenderedObjects.DIRECTORY + " is written by the catalog alone");
+        }
+    }
+
+    private String pathInLocation(String key) {
+        String prefix = table.keyPrefix();
+        if (key.startsWith(prefix)) {
+            return key.substring(prefix.length());
+        }
+        if (prefix.equals(key + "/")) {
+            return "";
+        }
+        throw outside();
+    }
+
+    private S3Exception outside() {
+        return S3Error.ACCESS_DENIED.because("these credentials reach only " + table.location() + "/");
+    }
+}

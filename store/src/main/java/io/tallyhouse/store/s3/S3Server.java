@@ -1,0 +1,78 @@
+package io.tallyhouse.store.s3;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+import java.net.InetSocketAddress;
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+
+/** Serves an {@link ObjectStore} to tenants by the S3 protocol. It keeps no state, so any node can take any call. */
+public final class S3Server implements AutoCloseable {
+    private static final int CORES_PER_EVENT_LOOP = 8;
+
+    private final EventLoopGroup eventLoops;
+    private final Channel listener;
+
+    private S3Server(EventLoopGroup eventLoops, Channel listener) {
+        this.eventLoops = eventLoops;
+        this.listener = listener;
+    }
+
+    public static S3Server start(
+            InetSocketAddress address,
+            ObjectStore store,
+            RenderedObjects rendered,
+            SignedCredentials credentials,
+            Settings settings,
+            InstantSource clock,
+            MeterRegistry meters) {
+        Dispatcher dispatcher = new Dispatcher(
+                new Authenticator(credentials, clock),
+                store,
+                rendered,
+                settings.get(S3Settings.MAX_OBJECT_BYTES),
+                meters);
+        Acceptor acceptor = new Acceptor(dispatcher, settings, meters);
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
+                new DefaultThreadFactory("s3-io"),
+                NioIoHandler.newFactory());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(acceptor)
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            stop(eventLoops);
+            throw new IllegalStateException("cannot serve S3 on " + address, bound.cause());
+        }
+        return new S3Server(eventLoops, bound.channel());
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Drops every connection. Clients resend what was under way to another node. */
+    @Override
+    public void close() {
+        stop(eventLoops);
+    }
+
+    private static void stop(EventLoopGroup eventLoops) {
+        var _ = eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}
