@@ -46,11 +46,6 @@
       <artifactId>http-auth-aws</artifactId>
       <version>2.59.7</version>
     </dependency>
-    <dependency>
-      <groupId>com.fasterxml.uuid</groupId>
-      <artifactId>java-uuid-generator</artifactId>
-      <version>5.2.0</version>
-    </dependency>
     <!-- Parquet's Java library needs Hadoop's Configuration. These two jars are shaded, so they clash with nothing. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

@@ -2,24 +2,31 @@ package io.tallyhouse.model.store;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Objects;
 import org.apache.iceberg.io.SeekableInputStream;
 
 /** Reads an object in ranges that double while the reader goes straight on, so a seek wastes little. */
-final class RangedInputStream extends SeekableInputStream {
+public final class RangedInputStream extends SeekableInputStream {
     private static final int FIRST_RANGE_BYTES = 64 << 10;
     private static final int MAX_RANGE_BYTES = 2 << 20;
 
-    private final ObjectStore store;
-    private final StoredObject object;
+    /** Fetches part of the object. */
+    @FunctionalInterface
+    public interface Ranges {
+        byte[] read(long offset, int length) throws IOException;
+    }
+
+    private final String name;
+    private final long sizeBytes;
+    private final Ranges ranges;
     private byte[] range = new byte[0];
     private long rangeStart;
     private long position;
 
-    RangedInputStream(ObjectStore store, StoredObject object) {
-        this.store = store;
-        this.object = object;
+    public RangedInputStream(String name, long sizeBytes, Ranges ranges) {
+        this.name = name;
+        this.sizeBytes = sizeBytes;
+        this.ranges = ranges;
     }
 
     @Override
@@ -29,8 +36,8 @@ final class RangedInputStream extends SeekableInputStream {
 
     @Override
     public void seek(long target) throws IOException {
-        if (target < 0 || target > object.size()) {
-            throw new EOFException("position " + target + " is outside " + object.key());
+        if (target < 0 || target > sizeBytes) {
+            throw new EOFException("position " + target + " is outside " + name);
         }
         position = target;
     }
@@ -58,7 +65,7 @@ final class RangedInputStream extends SeekableInputStream {
 
     @Override
     public long skip(long count) {
-        long skipped = Math.clamp(count, 0, object.size() - position);
+        long skipped = Math.clamp(count, 0, sizeBytes - position);
         position += skipped;
         return skipped;
     }
@@ -68,16 +75,15 @@ final class RangedInputStream extends SeekableInputStream {
         if (position >= rangeStart && position < rangeEnd) {
             return true;
         }
-        if (position == object.size()) {
+        if (position == sizeBytes) {
             return false;
         }
         int ahead = position == rangeEnd ? 2 * range.length : 0;
         int bytes = Math.clamp(Math.max(ahead, wantedBytes), FIRST_RANGE_BYTES, MAX_RANGE_BYTES);
-        byte[] next = new byte[(int) Math.min(bytes, object.size() - position)];
-        try (InputStream content = store.read(object, position, next.length)) {
-            if (content.readNBytes(next, 0, next.length) < next.length) {
-                throw new EOFException(object.key() + " ended early");
-            }
+        int length = (int) Math.min(bytes, sizeBytes - position);
+        byte[] next = ranges.read(position, length);
+        if (next.length < length) {
+            throw new EOFException(name + " ended early");
         }
         range = next;
         rangeStart = position;

@@ -3,6 +3,7 @@ package io.tallyhouse.model.store;
 import com.google.common.base.Suppliers;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import java.io.InputStream;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.iceberg.io.InputFile;
@@ -38,7 +39,12 @@ public final class StoreInputFile implements InputFile {
 
     @Override
     public SeekableInputStream newStream() {
-        return new RangedInputStream(store, object());
+        StoredObject object = object();
+        return new RangedInputStream(key, object.size(), (offset, length) -> {
+            try (InputStream content = store.read(object, offset, length)) {
+                return content.readNBytes(length);
+            }
+        });
     }
 
     @Override

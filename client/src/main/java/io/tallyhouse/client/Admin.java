@@ -1,0 +1,66 @@
+package io.tallyhouse.client;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Route;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can do. */
+public final class Admin {
+    private static final Route ADMIN = Route.ROOT.to("admin", "v1");
+    private static final Route TENANTS = ADMIN.to("tenants");
+
+    public record TenantStatus(String name, String state) {}
+
+    /** For a tenant's tables that do not set their own. Null leaves a value to the defaults. */
+    public record Retention(
+            @Nullable Long maxSnapshotAgeMs,
+            @Nullable Long minSnapshotsToKeep,
+            @Nullable Long maxSnapshotsToKeep) {}
+
+    private final Rest rest;
+
+    Admin(Rest rest) {
+        this.rest = rest;
+    }
+
+    public TenantCredentials createTenant(String name) {
+        return Json.as(TenantCredentials.class, rest.send("POST", TENANTS, Map.of("name", name), Resend.NEVER));
+    }
+
+    /** A tenant that is being deleted is listed until nothing of it is left. */
+    public Stream<TenantStatus> tenants() {
+        return rest.items(TENANTS, "tenants").map(json -> Json.as(TenantStatus.class, json));
+    }
+
+    public TenantStatus tenant(String name) {
+        return Json.as(TenantStatus.class, rest.get(TENANTS.to(name)));
+    }
+
+    /** The old secret stops working. */
+    public TenantCredentials replaceSecret(String tenant) {
+        return Json.as(TenantCredentials.class, rest.send("POST", TENANTS.to(tenant, "secret"), null, Resend.NEVER));
+    }
+
+    public void setRetention(String tenant, Retention retention) {
+        rest.send("PUT", TENANTS.to(tenant, "retention"), retention, Resend.NEVER);
+    }
+
+    /** Starts to remove all that the tenant has. That is complete when {@link #tenant} no longer finds it. */
+    public void deleteTenant(String name) {
+        rest.send("DELETE", TENANTS.to(name), null, Resend.NEVER);
+    }
+
+    public ClusterStatus cluster() {
+        return Json.as(ClusterStatus.class, rest.get(ADMIN.to("cluster")));
+    }
+
+    /** Audits the catalog against the store while it serves, a page of tables at a time. */
+    public Stream<CheckPage> check() {
+        return Streams.stream(rest.pages(ADMIN.to("check"))).map(page -> Json.as(CheckPage.class, page));
+    }
+}

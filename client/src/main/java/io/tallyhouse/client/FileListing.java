@@ -1,0 +1,84 @@
+package io.tallyhouse.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Route;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+
+/** The files of one snapshot that may hold rows matching a filter, delete files first, fetched a page at a time. */
+public final class FileListing implements Iterable<ListedFile> {
+    private final Iterable<JsonNode> pages;
+    private final long snapshotId;
+    private final Schema schema;
+    private final Map<Integer, PartitionSpec> specs = new HashMap<>();
+
+    FileListing(Rest rest, Route route, Expression filter) {
+        boolean all = filter.op() == Expression.Operation.TRUE;
+        pages = rest.pages(all ? route : route.with("filter", ExpressionParser.toJson(filter)));
+        JsonNode first = pages.iterator().next();
+        snapshotId = first.required("snapshot-id").asLong();
+        schema = SchemaParser.fromJson(first.required("schema"));
+        for (JsonNode json : first.required("partition-specs")) {
+            PartitionSpec spec = PartitionSpecParser.fromJson(schema, json);
+            specs.put(spec.specId(), spec);
+        }
+    }
+
+    public long snapshotId() {
+        return snapshotId;
+    }
+
+    public Schema schema() {
+        return schema;
+    }
+
+    @Override
+    public Iterator<ListedFile> iterator() {
+        return FluentIterable.from(pages)
+                .transformAndConcat(page -> Iterables.concat(page.path("delete-files"), page.path("data-files")))
+                .transform(this::parse)
+                .iterator();
+    }
+
+    public Stream<ListedFile> stream() {
+        return Streams.stream(this);
+    }
+
+    public List<DataFile> dataFiles() {
+        return stream()
+                .map(ListedFile::file)
+                .filter(DataFile.class::isInstance)
+                .map(DataFile.class::cast)
+                .toList();
+    }
+
+    /** Of data and delete files alike, as a commit that removes them names them. */
+    public List<String> paths() {
+        return stream().map(listed -> listed.file().location()).toList();
+    }
+
+    private ListedFile parse(JsonNode json) {
+        ContentFile<?> file = ContentFileParser.fromJson(json, specs);
+        return new ListedFile(
+                file,
+                Objects.requireNonNull(specs.get(file.specId())),
+                json.required("data-sequence-number").asLong());
+    }
+}

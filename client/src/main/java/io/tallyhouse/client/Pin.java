@@ -1,0 +1,124 @@
+package io.tallyhouse.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Route;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one snapshot readable through expiry, compaction, rename and drop. It renews its lease until it is closed, for
+ * as long as the server allows: a day by default.
+ */
+public final class Pin implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Pin.class);
+
+    private final Rest rest;
+    private final String id;
+    private final Route route;
+    private final long snapshotId;
+    private final Duration lease;
+    private final Storage storage;
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    private Pin(Rest rest, Route tenant, JsonNode reply, Duration lease) {
+        this.rest = rest;
+        this.id = reply.required("pin-id").asText();
+        this.route = tenant.to("pins", id);
+        this.snapshotId = reply.required("snapshot-id").asLong();
+        this.lease = lease;
+        StorageKeys first = StorageKeys.parse(reply);
+        this.storage = new Storage(
+                rest.nodes(), new Renewing<>(first, () -> StorageKeys.parse(renew()), StorageKeys::remainingLife));
+    }
+
+    static Pin start(Rest rest, Route tenant, JsonNode reply, Duration lease) {
+        Pin pin = new Pin(rest, tenant, reply, lease);
+        Thread.ofVirtual().name("pin-" + pin.id).start(pin::keepAlive);
+        return pin;
+    }
+
+    public String id() {
+        return id;
+    }
+
+    public long snapshotId() {
+        return snapshotId;
+    }
+
+    public FileListing files() {
+        return files(Expressions.alwaysTrue());
+    }
+
+    public FileListing files(Expression filter) {
+        return new FileListing(rest, route.to("files"), filter);
+    }
+
+    public CloseableIterable<Record> rows() {
+        return rows(Expressions.alwaysTrue());
+    }
+
+    /** The rows that match and have not been deleted, read a file at a time. */
+    public CloseableIterable<Record> rows(Expression filter) {
+        return new RowReader(files(filter), filter, storage).rows();
+    }
+
+    /** Reads the snapshot's files, also after a drop. */
+    public Storage storage() {
+        return storage;
+    }
+
+    /** Never fails: a pin that cannot be released ends with its lease. */
+    @Override
+    public void close() {
+        closed.countDown();
+        try {
+            rest.send("DELETE", route, null, Resend.FREELY);
+        } catch (RequestException failed) {
+            LOG.warn("Pin {} was not released, and ends with its lease: {}", id, failed.getMessage());
+        }
+    }
+
+    private JsonNode renew() {
+        return rest.send("POST", route.to("renew"), Map.of("lease-seconds", lease.toSeconds()), Resend.FREELY);
+    }
+
+    /** A third of the lease apart, so that one renewal can fail altogether. */
+    private void keepAlive() {
+        try {
+            while (!closed.await(lease.toMillis() / 3, TimeUnit.MILLISECONDS)
+                    && !rest.nodes().isClosed()) {
+                tryToRenew();
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void tryToRenew() {
+        try {
+            renew();
+        } catch (RequestException failed) {
+            if (closed.getCount() > 0) {
+                LOG.warn("Pin {} was not renewed: {}", id, failed.getMessage());
+            }
+            if (failed.failure() != Failure.UNAVAILABLE) {
+                closed.countDown();
+            }
+        }
+    }
+}

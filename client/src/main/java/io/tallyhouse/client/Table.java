@@ -1,0 +1,234 @@
+package io.tallyhouse.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Route;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PendingUpdate;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdatePartitionSpec;
+import org.apache.iceberg.UpdateProperties;
+import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+
+/** One table under one name. Once it is renamed or dropped, calls fail, even if another table takes the name. */
+public final class Table {
+    private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
+
+    private final Tenant tenant;
+    private final Rest rest;
+    private final TableIdentifier name;
+    private final Route route;
+    private final Storage storage;
+    private volatile Layout layout;
+
+    Table(Tenant tenant, Rest rest, TableIdentifier name, Layout layout) {
+        this.tenant = tenant;
+        this.rest = rest;
+        this.name = name;
+        this.route = tenant.route(name).with("table-uuid", layout.uuid());
+        this.layout = layout;
+        this.storage = new Storage(
+                rest.nodes(),
+                new Renewing<>(() -> StorageKeys.parse(rest.get(route.to("credentials"))), StorageKeys::remainingLife));
+    }
+
+    public TableIdentifier name() {
+        return name;
+    }
+
+    public UUID uuid() {
+        return layout.uuid();
+    }
+
+    public String location() {
+        return layout.location();
+    }
+
+    /** As of the last {@link #head} or alteration through this handle. Rows are written in it. */
+    public Schema schema() {
+        return layout.schema();
+    }
+
+    public PartitionSpec spec() {
+        return layout.spec();
+    }
+
+    /** The node that led the table's shard at the last reply. */
+    public Optional<URI> leader() {
+        return Optional.ofNullable(rest.leader());
+    }
+
+    public Head head() {
+        Head head = Head.parse(rest.get(route.to("head")));
+        adopt(Layout.of(head));
+        return head;
+    }
+
+    /** The retained snapshots, oldest first. */
+    public Stream<Snapshot> snapshots() {
+        return rest.items(route.to("snapshots"), "snapshots").map(json -> Json.as(Snapshot.class, json));
+    }
+
+    public FileListing files() {
+        return files(Expressions.alwaysTrue());
+    }
+
+    /** The head's files. Only a {@link #pin} keeps them from being deleted while you read. */
+    public FileListing files(Expression filter) {
+        return new FileListing(rest, route.to("files"), filter);
+    }
+
+    public FileListing files(long snapshotId, Expression filter) {
+        return new FileListing(rest, route.to("files").with("snapshot-id", snapshotId), filter);
+    }
+
+    /** The id of the snapshot that was the head at that time; {@code EXPIRED} if it is no longer retained. */
+    public long snapshotAt(Instant time) {
+        return snapshotId(rest.get(
+                route.to("files").with("timestamp-ms", time.toEpochMilli()).with("pageSize", 1)));
+    }
+
+    public Statistics statistics() {
+        return Json.as(Statistics.class, rest.get(route.to("statistics")));
+    }
+
+    public Storage storage() {
+        return storage;
+    }
+
+    /** Uploads rows as Parquet with field ids and statistics, a file or more for each partition. It commits nothing. */
+    public List<DataFile> write(Iterable<? extends Record> rows) {
+        try (RowWriter writer = new RowWriter(layout, storage)) {
+            return writer.write(rows);
+        } catch (IOException failed) {
+            throw new UncheckedIOException("cannot write a local Parquet file", failed);
+        }
+    }
+
+    /** Writes and commits rows, and returns the new snapshot's id. */
+    public long append(Iterable<? extends Record> rows) {
+        return commit(Commit.append(write(rows)));
+    }
+
+    /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
+    public long commit(Commit commit) {
+        JsonNode body = commit.toJson(uuid(), this::spec);
+        return snapshotId(rest.send("POST", route.to("commits"), body, Resend.WITH_KEY, commit.key()));
+    }
+
+    /** Makes a new snapshot with the files of a retained or tagged one, and returns its id. */
+    public long restore(long snapshotId) {
+        Map<String, Object> body = Map.of("table-uuid", uuid(), "snapshot-id", snapshotId);
+        return snapshotId(rest.send("POST", route.to("restore"), body, Resend.WITH_KEY));
+    }
+
+    public Tags tags() {
+        return new Tags(rest, route.to("tags"));
+    }
+
+    public Pin pin() {
+        return pin(DEFAULT_LEASE);
+    }
+
+    /** Pins the head. The lease is how long the pin outlives this process, or its loss of the cluster. */
+    public Pin pin(Duration lease) {
+        return pin(Map.of(), lease);
+    }
+
+    public Pin pin(long snapshotId) {
+        return pin(snapshotId, DEFAULT_LEASE);
+    }
+
+    public Pin pin(long snapshotId, Duration lease) {
+        return pin(Map.of("snapshot-id", snapshotId), lease);
+    }
+
+    /** Iceberg's view, with the properties. As for any engine, this holds the head's files for a day. */
+    public TableMetadata load() {
+        TableMetadata metadata = Json.as(LoadTableResponse.class, rest.get(route.with("snapshots", "refs")))
+                .tableMetadata();
+        adopt(Layout.of(metadata));
+        return metadata;
+    }
+
+    public void updateSchema(Consumer<UpdateSchema> change) {
+        alter(BaseTable::updateSchema, change);
+    }
+
+    public void updateSpec(Consumer<UpdatePartitionSpec> change) {
+        alter(BaseTable::updateSpec, change);
+    }
+
+    public void updateProperties(Consumer<UpdateProperties> change) {
+        alter(BaseTable::updateProperties, change);
+    }
+
+    private <U extends PendingUpdate<?>> void alter(Function<BaseTable, U> begin, Consumer<U> change) {
+        Alteration alteration = new Alteration(rest, route, load());
+        try {
+            U update = begin.apply(new BaseTable(alteration, name.toString()));
+            change.accept(update);
+            update.commit();
+        } catch (IllegalArgumentException | ValidationException illegal) {
+            throw Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal);
+        }
+        adopt(Layout.of(alteration.current()));
+    }
+
+    /** A pin that is taken twice does no harm: the spare one ends with its first lease. */
+    private Pin pin(Map<String, Long> target, Duration lease) {
+        Map<String, Long> body = new HashMap<>(target);
+        body.put("lease-seconds", lease.toSeconds());
+        return Pin.start(rest, tenant.prefix(), rest.send("POST", route.to("pins"), body, Resend.FREELY), lease);
+    }
+
+    private PartitionSpec spec(int specId) {
+        PartitionSpec spec = layout.specs().get(specId);
+        if (spec == null) {
+            spec = load().spec(specId);
+        }
+        if (spec == null) {
+            throw Failure.INVALID.because(name + " has no partition spec " + specId);
+        }
+        return spec;
+    }
+
+    private void adopt(Layout seen) {
+        if (!seen.uuid().equals(uuid())) {
+            throw Failure.NO_SUCH_TABLE.because(name + " is now the name of another table");
+        }
+        layout = seen;
+    }
+
+    private static long snapshotId(JsonNode reply) {
+        return reply.required("snapshot-id").asLong();
+    }
+}

@@ -1,0 +1,60 @@
+package io.tallyhouse.client;
+
+import io.tallyhouse.client.http.Nodes;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.model.Failure;
+import java.net.URI;
+import java.util.List;
+
+/**
+ * A connection to one cluster, safe to share between threads, as is everything reached through it.
+ *
+ * <p>Calls block, move on to another node when one fails, and fail with a {@link
+ * io.tallyhouse.model.RequestException}. Only {@link Failure#UNKNOWN} leaves it open whether a change was made.
+ */
+public final class Tallyhouse implements AutoCloseable {
+    private final List<URI> urls;
+    private final Nodes nodes;
+
+    private Tallyhouse(List<URI> urls, Timeouts timeouts) {
+        if (urls.isEmpty()) {
+            throw Failure.INVALID.because("the client needs the URL of at least one node");
+        }
+        this.urls = urls.stream().map(Tallyhouse::base).distinct().toList();
+        this.nodes = new Nodes(timeouts);
+    }
+
+    /** Catalog calls go to these nodes and no others, so give them all. Nothing is sent yet. */
+    public static Tallyhouse connect(List<URI> urls) {
+        return connect(urls, Timeouts.DEFAULT);
+    }
+
+    public static Tallyhouse connect(List<URI> urls, Timeouts timeouts) {
+        return new Tallyhouse(urls, timeouts);
+    }
+
+    public Admin admin(String adminToken) {
+        return new Admin(Rest.withToken(nodes, urls, adminToken));
+    }
+
+    public Tenant tenant(TenantCredentials credentials) {
+        return new Tenant(
+                credentials.name(),
+                Rest.withClientCredentials(nodes, urls, credentials.clientId(), credentials.clientSecret()));
+    }
+
+    /** Close pins first: this ends their renewal, but does not release them. */
+    @Override
+    public void close() {
+        nodes.close();
+    }
+
+    private static URI base(URI url) {
+        boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+        if (!isHttp || url.getHost() == null || url.getRawPath().length() > 1) {
+            throw Failure.INVALID.because(url + " is not a node's URL, such as http://127.0.0.1:8181");
+        }
+        return URI.create(url.getScheme() + "://" + url.getRawAuthority());
+    }
+}

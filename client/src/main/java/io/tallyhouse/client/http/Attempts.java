@@ -1,0 +1,176 @@
+package io.tallyhouse.client.http;
+
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one call. A silent attempt is joined by another, not given up: a request that is merely slow then
+ * still finishes, and the silence allowed can be short.
+ */
+final class Attempts {
+    private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private record Answer(
+            int attempt,
+            URI node,
+            @Nullable HttpResponse<byte[]> reply,
+            @Nullable Throwable error) {}
+
+    private final Nodes nodes;
+    private final HttpClient http;
+    private final List<URI> urls;
+    private final Exchange exchange;
+    private final long startNanos = System.nanoTime();
+    private final long totalNanos;
+    private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private final Map<Integer, Future<?>> open = new HashMap<>();
+    private int latest;
+    private URI node;
+    private long silenceNanos;
+    private long backoffNanos = FIRST_BACKOFF_NANOS;
+    private long nextSendNanos;
+    private boolean anEndedOneMayHaveApplied;
+    private String trouble = "";
+
+    Attempts(Nodes nodes, HttpClient http, List<URI> urls, Exchange exchange, Timeouts timeouts) {
+        this.nodes = nodes;
+        this.http = http;
+        this.urls = urls;
+        this.exchange = exchange;
+        this.totalNanos = timeouts.total().toNanos();
+        this.silenceNanos = timeouts.failover().toNanos();
+        this.node = nodes.first(urls, exchange.preferred());
+    }
+
+    HttpResponse<byte[]> run() {
+        try {
+            send();
+            while (true) {
+                Answer answer =
+                        answers.poll(Math.min(nextSendNanos, totalNanos) - elapsedNanos(), TimeUnit.NANOSECONDS);
+                HttpResponse<byte[]> success = answer == null ? null : judge(answer);
+                if (success != null) {
+                    return success;
+                }
+                sendIfDue();
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw giveUp("interrupted");
+        } finally {
+            open.values().forEach(attempt -> attempt.cancel(true));
+        }
+    }
+
+    private void sendIfDue() {
+        if (elapsedNanos() < Math.min(nextSendNanos, totalNanos)) {
+            return;
+        }
+        if (open.containsKey(latest)) {
+            nodes.suspect(node);
+            trouble = node + " does not answer";
+            silenceNanos *= 2;
+        }
+        if (elapsedNanos() >= totalNanos) {
+            throw giveUp(trouble);
+        }
+        node = nodes.after(urls, node);
+        send();
+    }
+
+    private void send() {
+        URI target = node;
+        var attempt = http.sendAsync(exchange.request().apply(target), HttpResponse.BodyHandlers.ofByteArray());
+        int number = ++latest;
+        open.put(number, attempt);
+        nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : elapsedNanos() + silenceNanos;
+        var _ = attempt.whenComplete((reply, error) -> answers.add(new Answer(number, target, reply, error)));
+    }
+
+    /** Returns a success, throws a final failure, or sets the time of the next attempt. */
+    private @Nullable HttpResponse<byte[]> judge(Answer answer) {
+        open.remove(answer.attempt());
+        HttpResponse<byte[]> reply = answer.reply();
+        if (reply == null) {
+            judgeError(answer.node(), Objects.requireNonNull(answer.error()));
+        } else if (reply.statusCode() < 300) {
+            nodes.trust(answer.node());
+            return reply;
+        } else {
+            judgeRefusal(exchange.refusal().apply(reply));
+        }
+        if (anEndedOneMayHaveApplied && exchange.resend() == Resend.NEVER) {
+            throw giveUp(trouble);
+        }
+        if (answer.attempt() == latest) {
+            backOff(reply);
+        }
+        return null;
+    }
+
+    private void judgeError(URI failed, Throwable error) {
+        nodes.suspect(failed);
+        boolean neverSent = Throwables.getCausalChain(error).stream()
+                .anyMatch(cause -> cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException);
+        anEndedOneMayHaveApplied |= !neverSent;
+        trouble = neverSent ? "cannot connect to " + failed : failed + " failed: " + Throwables.getRootCause(error);
+    }
+
+    private void judgeRefusal(RequestException refusal) {
+        trouble = refusal.getMessage();
+        switch (refusal.failure()) {
+            case UNAVAILABLE -> {}
+            case UNKNOWN -> anEndedOneMayHaveApplied = true;
+            default ->
+                throw !isInDoubt() || exchange.resend().isSettledBy(refusal.failure())
+                        ? refusal
+                        : giveUp("a resend was refused: " + trouble);
+        }
+    }
+
+    private void backOff(@Nullable HttpResponse<byte[]> reply) {
+        Long askedSeconds = reply == null
+                ? null
+                : Longs.tryParse(reply.headers().firstValue("Retry-After").orElse(""));
+        long askedNanos = askedSeconds == null ? 0 : TimeUnit.SECONDS.toNanos(Math.clamp(askedSeconds, 0, 86_400));
+        // Random, so that clients which failed together do not return together.
+        nextSendNanos =
+                elapsedNanos() + askedNanos + ThreadLocalRandom.current().nextLong(backoffNanos);
+        backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        if (nextSendNanos > totalNanos && open.isEmpty()) {
+            throw giveUp(trouble);
+        }
+    }
+
+    private boolean isInDoubt() {
+        return anEndedOneMayHaveApplied || !open.isEmpty();
+    }
+
+    private RequestException giveUp(String cause) {
+        return isInDoubt() && exchange.resend() != Resend.FREELY
+                ? Failure.UNKNOWN.because("the change may or may not have been applied: " + cause)
+                : Failure.UNAVAILABLE.because(cause);
+    }
+
+    private long elapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+}

@@ -1,0 +1,109 @@
+package io.tallyhouse.client.http;
+
+import io.tallyhouse.model.Failure;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends calls to whichever nodes are well. A node that fails or stays silent is passed over until it answers a probe,
+ * so only the calls that were already on their way to it lose time.
+ */
+public final class Nodes implements AutoCloseable {
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    private static final long SLOWEST_BYTES_PER_MS = 5_000;
+
+    private final HttpClient http;
+    private final Timeouts timeouts;
+    private final Map<URI, Long> suspectsByProbeNanos = new ConcurrentHashMap<>();
+    private final AtomicInteger turn = new AtomicInteger();
+    private volatile boolean closed;
+
+    public Nodes(Timeouts timeouts) {
+        this.timeouts = timeouts;
+        this.http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(timeouts.failover().multipliedBy(4))
+                .build();
+    }
+
+    /** Returns a successful reply from one of {@code urls}, or throws a {@code RequestException}. */
+    public HttpResponse<byte[]> send(List<URI> urls, Exchange exchange) {
+        if (closed) {
+            throw Failure.INVALID.because("the client is closed");
+        }
+        Duration transfer = Duration.ofMillis(exchange.transferBytes() / SLOWEST_BYTES_PER_MS);
+        return new Attempts(this, http, urls, exchange, timeouts.plus(transfer)).run();
+    }
+
+    URI first(List<URI> urls, @Nullable URI preferred) {
+        if (preferred != null && urls.contains(preferred) && isWell(preferred)) {
+            return preferred;
+        }
+        return from(urls, Math.floorMod(turn.getAndIncrement(), urls.size()));
+    }
+
+    URI after(List<URI> urls, URI previous) {
+        return from(urls, (urls.indexOf(previous) + 1) % urls.size());
+    }
+
+    void suspect(URI node) {
+        suspectsByProbeNanos.putIfAbsent(node, System.nanoTime());
+    }
+
+    void trust(URI node) {
+        suspectsByProbeNanos.remove(node);
+    }
+
+    private URI from(List<URI> urls, int start) {
+        for (int step = 0; step < urls.size(); step++) {
+            URI node = urls.get((start + step) % urls.size());
+            if (isWell(node)) {
+                return node;
+            }
+        }
+        return urls.get(start);
+    }
+
+    private boolean isWell(URI node) {
+        Long probedNanos = suspectsByProbeNanos.get(node);
+        if (probedNanos == null) {
+            return true;
+        }
+        long nowNanos = System.nanoTime();
+        if (nowNanos - probedNanos > PROBE_INTERVAL.toNanos()
+                && suspectsByProbeNanos.replace(node, probedNanos, nowNanos)) {
+            probe(node);
+        }
+        return false;
+    }
+
+    /** An S3 front refuses the probe, which shows just as well that it is there. */
+    private void probe(URI node) {
+        HttpRequest health = HttpRequest.newBuilder(node.resolve("/health"))
+                .timeout(PROBE_INTERVAL)
+                .build();
+        var _ = http.sendAsync(health, HttpResponse.BodyHandlers.discarding()).thenAccept(reply -> {
+            if (reply.statusCode() < 500) {
+                trust(node);
+            }
+        });
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        http.shutdownNow();
+    }
+}

@@ -1,0 +1,184 @@
+package io.tallyhouse.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's routes as one caller sees them. It remembers the leader that replies name, and goes there first. */
+public final class Rest {
+    public static final String LEADER_HEADER = "Tallyhouse-Leader";
+
+    private static final byte[] NO_BODY = {};
+
+    /** A bearer token, and how long it lasts. */
+    public record Token(String value, Duration life) {
+        @Override
+        public String toString() {
+            return "Token";
+        }
+    }
+
+    private final Nodes nodes;
+    private final List<URI> urls;
+    private final Renewing<Token> tokens;
+    private volatile @Nullable URI leader;
+
+    private Rest(Nodes nodes, List<URI> urls, Renewing<Token> tokens) {
+        this.nodes = nodes;
+        this.urls = urls;
+        this.tokens = tokens;
+    }
+
+    public static Rest withToken(Nodes nodes, List<URI> urls, String token) {
+        if (token.isEmpty() || !token.chars().allMatch(character -> character > ' ' && character < 127)) {
+            throw Failure.INVALID.because("a token is one word of printable ASCII");
+        }
+        return new Rest(nodes, urls, new Renewing<>(() -> new Token(token, Duration.ofDays(365)), Token::life));
+    }
+
+    public static Rest withClientCredentials(Nodes nodes, List<URI> urls, String clientId, String clientSecret) {
+        String form = RESTUtil.encodeFormData(
+                Map.of("grant_type", "client_credentials", "client_id", clientId, "client_secret", clientSecret));
+        return new Rest(nodes, urls, new Renewing<>(() -> fetchToken(nodes, urls, form), Token::life));
+    }
+
+    /** The same caller with no leader in mind, for another table. */
+    public Rest fork() {
+        return new Rest(nodes, urls, tokens);
+    }
+
+    public Nodes nodes() {
+        return nodes;
+    }
+
+    public String token() {
+        return tokens.get().value();
+    }
+
+    public @Nullable URI leader() {
+        return leader;
+    }
+
+    public JsonNode get(Route route) {
+        return send("GET", route, null, Resend.FREELY);
+    }
+
+    public JsonNode send(String method, Route route, @Nullable Object body, Resend resend) {
+        return send(method, route, body, resend, UUIDUtil.generateUuidV7());
+    }
+
+    public JsonNode send(String method, Route route, @Nullable Object body, Resend resend, UUID key) {
+        byte[] json = body == null ? NO_BODY : Json.write(body);
+        Token token = tokens.get();
+        try {
+            return send(method, route, json, resend, key, token);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.UNAUTHENTICATED) {
+                throw refused;
+            }
+            tokens.discard(token);
+            return send(method, route, json, resend, key, tokens.get());
+        }
+    }
+
+    /** The first page is fetched now, and each later one when it is reached. */
+    public Iterable<JsonNode> pages(Route route) {
+        JsonNode first = get(route.with("pageToken", ""));
+        return () -> new AbstractIterator<>() {
+            private @Nullable JsonNode page;
+
+            @Override
+            protected @Nullable JsonNode computeNext() {
+                if (page == null) {
+                    page = first;
+                    return page;
+                }
+                String next = page.path("next-page-token").asText("");
+                if (next.isEmpty()) {
+                    return endOfData();
+                }
+                page = get(route.with("pageToken", next));
+                return page;
+            }
+        };
+    }
+
+    /** The elements of one array field, over all pages. */
+    public Stream<JsonNode> items(Route route, String field) {
+        return Streams.stream(Iterables.concat(Iterables.transform(pages(route), page -> page.required(field))));
+    }
+
+    private JsonNode send(String method, Route route, byte[] json, Resend resend, UUID key, Token token) {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .method(method, BodyPublishers.ofByteArray(json))
+                .header("Authorization", "Bearer " + token.value())
+                .header("Content-Type", "application/json");
+        if (resend == Resend.WITH_KEY) {
+            request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key.toString());
+        }
+        HttpResponse<byte[]> reply = nodes.send(
+                urls,
+                new Exchange(
+                        resend,
+                        json.length,
+                        leader,
+                        node -> request.uri(URI.create(node + route.toString())).build(),
+                        Rest::refusal));
+        reply.headers().firstValue(LEADER_HEADER).ifPresent(url -> leader = URI.create(url));
+        return Json.read(reply.body());
+    }
+
+    private static Token fetchToken(Nodes nodes, List<URI> urls, String form) {
+        Exchange exchange = new Exchange(
+                Resend.FREELY,
+                0,
+                null,
+                node -> HttpRequest.newBuilder(node.resolve("/v1/oauth/tokens"))
+                        .header("Content-Type", "application/x-www-form-urlencoded")
+                        .POST(BodyPublishers.ofString(form, UTF_8))
+                        .build(),
+                Rest::refusal);
+        JsonNode reply = Json.read(nodes.send(urls, exchange).body());
+        return new Token(
+                reply.required("access_token").asText(),
+                Duration.ofSeconds(reply.required("expires_in").asLong()));
+    }
+
+    private static RequestException refusal(HttpResponse<byte[]> reply) {
+        JsonNode body;
+        try {
+            body = Json.read(reply.body());
+        } catch (UncheckedIOException fromAProxy) {
+            body = MissingNode.getInstance();
+        }
+        int status = reply.statusCode();
+        String type = body.at("/error/type").asText();
+        String oauthMessage = body.path("error_description").asText(reply.uri() + " answered " + status);
+        return Arrays.stream(Failure.values())
+                .filter(failure -> failure.httpStatus() == status)
+                .min(Comparator.comparing(failure -> !failure.errorType().equals(type)))
+                .orElse(status < 500 ? Failure.INVALID : Failure.UNKNOWN)
+                .because(body.at("/error/message").asText(oauthMessage));
+    }
+}

@@ -1,0 +1,123 @@
+package io.tallyhouse.client.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
+import io.tallyhouse.client.http.Exchange;
+import io.tallyhouse.client.http.Nodes;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Route;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.RangedInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/**
+ * The objects under one table's location, through any node's S3 front. Locations are whole {@code s3://} paths. Each is
+ * written once; writing the same bytes again succeeds, which is what makes an upload safe to resend.
+ */
+public final class Storage {
+    private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)");
+
+    private final Nodes nodes;
+    private final Renewing<StorageKeys> keys;
+
+    public Storage(Nodes nodes, Renewing<StorageKeys> keys) {
+        this.nodes = nodes;
+        this.keys = keys;
+    }
+
+    /** Valid credentials, for another S3 client. */
+    public StorageKeys keys() {
+        return keys.get();
+    }
+
+    public void put(String location, byte[] content) {
+        put(location, BodyPublishers.ofByteArray(content), Hashing.crc32c().hashBytes(content));
+    }
+
+    public void put(String location, Path file) throws IOException {
+        put(location, BodyPublishers.ofFile(file), MoreFiles.asByteSource(file).hash(Hashing.crc32c()));
+    }
+
+    /** Reads in ranges, each from any node, so it outlives the node that it began on. */
+    public InputFile open(String location, long sizeBytes) {
+        return new RemoteFile(this, location, sizeBytes);
+    }
+
+    private void put(String location, BodyPublisher content, HashCode crc32c) {
+        String checksum = Base64.getEncoder().encodeToString(Ints.toByteArray(crc32c.asInt()));
+        send("PUT", location, Map.of("x-amz-checksum-crc32c", checksum), content, content.contentLength());
+    }
+
+    private byte[] read(String location, long offset, int length) {
+        Map<String, String> range = Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1));
+        return send("GET", location, range, BodyPublishers.noBody(), length);
+    }
+
+    private byte[] send(String method, String location, Map<String, String> headers, BodyPublisher body, long bytes) {
+        if (!location.startsWith(TableId.BUCKET_URI)) {
+            throw Failure.INVALID.because(location + " is not under " + TableId.BUCKET_URI);
+        }
+        Route route = Route.ROOT.to(location.substring("s3://".length()).split("/", -1));
+        StorageKeys current = keys.get();
+        Exchange exchange = new Exchange(
+                Resend.FREELY,
+                bytes,
+                null,
+                endpoint -> {
+                    URI object = URI.create(endpoint + route.path());
+                    HttpRequest.Builder request = HttpRequest.newBuilder(object).method(method, body);
+                    current.sign(method, object, headers).forEach((name, values) -> {
+                        if (!name.equals("Host")) {
+                            request.header(name, values.getFirst());
+                        }
+                    });
+                    return request.build();
+                },
+                reply -> refusal(location, reply));
+        return nodes.send(current.endpoints(), exchange).body();
+    }
+
+    private static RequestException refusal(String location, HttpResponse<byte[]> reply) {
+        Failure failure = switch (reply.statusCode()) {
+            case 403 -> Failure.FORBIDDEN;
+            case 404 -> Failure.NOT_FOUND;
+            case 409 -> Failure.ALREADY_EXISTS;
+            case 429, 503 -> Failure.UNAVAILABLE;
+            default -> reply.statusCode() < 500 ? Failure.INVALID : Failure.UNKNOWN;
+        };
+        Matcher message = ERROR_MESSAGE.matcher(new String(reply.body(), UTF_8));
+        return failure.because(location + ": " + (message.find() ? message.group(1) : "status " + reply.statusCode()));
+    }
+
+    private record RemoteFile(Storage storage, String location, long getLength) implements InputFile {
+        @Override
+        public SeekableInputStream newStream() {
+            return new RangedInputStream(
+                    location, getLength, (offset, length) -> storage.read(location, offset, length));
+        }
+
+        @Override
+        public boolean exists() {
+            return true;
+        }
+    }
+}
