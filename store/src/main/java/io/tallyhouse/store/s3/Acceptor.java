@@ -1,8 +1,8 @@
 package io.tallyhouse.store.s3;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.tallyhouse.model.Settings;
@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sets up each new connection, unless there are too many. */
-final class Acceptor extends ChannelInitializer<Channel> {
+final class Acceptor extends ChannelInitializer<SocketChannel> {
     private static final int MAX_HEAD_PART_BYTES = 16 * 1024;
     private static final HttpDecoderConfig LIMITS = new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_PART_BYTES)
@@ -32,7 +32,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
     }
 
     @Override
-    protected void initChannel(Channel channel) {
+    protected void initChannel(SocketChannel channel) {
         var _ = channel.closeFuture().addListener(_ -> open.decrementAndGet());
         if (open.incrementAndGet() > maxConnections) {
             var _ = channel.close();

@@ -1,6 +1,6 @@
 package io.tallyhouse.store.s3;
 
-import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.ReferenceCountUtil;
@@ -8,7 +8,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one socket's requests in order, on a virtual thread of its own. */
-record Connection(Channel channel, Inbound inbound, Dispatcher dispatcher, Duration idle, Duration stall)
+record Connection(SocketChannel channel, Inbound inbound, Dispatcher dispatcher, Duration idle, Duration stall)
         implements Runnable {
 
     @Override

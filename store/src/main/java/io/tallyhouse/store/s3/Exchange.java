@@ -3,8 +3,8 @@ package io.tallyhouse.store.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. */
 final class Exchange {
     private final HttpRequest request;
-    private final Channel channel;
+    private final SocketChannel channel;
     private final Duration stall;
     private final Patience patience;
     private final RequestBody body;
@@ -34,7 +34,7 @@ final class Exchange {
     private @Nullable HttpResponseStatus status;
     private boolean reusable;
 
-    Exchange(HttpRequest request, Channel channel, Inbound inbound, Duration stall) {
+    Exchange(HttpRequest request, SocketChannel channel, Inbound inbound, Duration stall) {
         this.request = request;
         this.channel = channel;
         this.stall = stall;
@@ -122,6 +122,9 @@ final class Exchange {
      * reset the connection, and the client would see that instead of our reply.
      */
     boolean finish() {
+        if (!reusable) {
+            var _ = channel.shutdownOutput();
+        }
         return body.discard(stall) && reusable;
     }
 

@@ -1,19 +1,17 @@
 package io.tallyhouse.store.s3;
 
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
 import java.time.Instant;
 
 /** What a request's credentials allow. Every check is made on names alone, so a refusal tells nothing of what exists. */
 record Grant(TableId table, boolean writable, Instant expiresAt) {
-    /** Where the parts of multipart uploads lie in a table's location. Tenants cannot reach it. */
-    static final String UPLOADS_DIRECTORY = "uploads/";
-
     /** The key's path in the table's location; empty for the location itself, with or without its slash. */
     String readablePath(String key) {
         String path = pathInLocation(key);
-        if (path.startsWith(UPLOADS_DIRECTORY)) {
-            throw S3Error.ACCESS_DENIED.because(UPLOADS_DIRECTORY + " is reserved for multipart uploads");
+        if (path.startsWith(TablePaths.UPLOADS)) {
+            throw S3Error.ACCESS_DENIED.because(TablePaths.UPLOADS + " is reserved for multipart uploads");
         }
         return path;
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.store.s3;
 
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
@@ -60,7 +61,7 @@ record KeyWalk(ObjectStore store, TableId table, String prefix, String delimiter
     /** Rendered files are left out too: they are read by other names than those they are stored under. */
     private Optional<Entry> reservedDirectory(String key) {
         int pathStart = key.indexOf('/') + 1;
-        return Stream.of(Grant.UPLOADS_DIRECTORY, RenderedObjects.DIRECTORY)
+        return Stream.of(TablePaths.UPLOADS, RenderedObjects.DIRECTORY)
                 .filter(directory -> key.startsWith(directory, pathStart))
                 .findFirst()
                 .map(directory -> new Entry(key.substring(0, pathStart) + directory, null));

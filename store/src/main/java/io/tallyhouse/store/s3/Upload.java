@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -40,7 +41,7 @@ record Upload(TableId table, String key, String id) {
 
     String directory() {
         String name = Hashing.sha256().hashString(id + key, UTF_8).toString().substring(0, NAME_LENGTH);
-        return table.keyPrefix() + Grant.UPLOADS_DIRECTORY + name + "/";
+        return table.keyPrefix() + TablePaths.UPLOADS + name + "/";
     }
 
     /** Each attempt at a part has a key of its own, so a part can be replaced although objects cannot. */
