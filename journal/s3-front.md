@@ -1,0 +1,38 @@
+# The S3 front
+
+## Credentials
+
+30,000 busy tables each hold credentials, and any node must accept them at once, so a table of credentials would be a
+replicated write per table load. Instead the session token states the grant, and one HMAC-SHA-512 of it gives both the key id
+and the secret. The cost is that single credentials cannot be revoked.
+
+Signature Version 4 derives a signing key with four HMACs before it signs with a fifth. Derived keys are cached by token and
+day, and only for tokens that we issued, so a stranger cannot fill the cache.
+
+## Verifying without buffering
+
+A signed chunk can be of any size, so holding one until its signature is checked would give the client control of our
+memory. Bytes are passed to the store unverified, and the stream throws at its end instead of finishing. The store's contract
+makes that safe: an object exists only if its stream ended normally.
+
+## A thread for each connection
+
+Netty parses HTTP and queues the pieces; one virtual thread a connection does the rest in blocking code. Back-pressure is
+then a queue's weight, and pipelining needs no code. A plain read timeout was not enough for slow clients, because one byte
+resets it, and a deadline would kill an honest upload of many gigabytes. Each request has a store of patience instead: waiting
+uses it up, each KiB earns a second back, and time spent in the store is not counted.
+
+## Cost
+
+A throwaway program replayed signed 5 KB requests on 32 connections, against a store that discards its input. These are
+single runs of 4 s after a warm-up, on a 32-core machine that was busy with other builds.
+
+| | requests a second | server CPU each |
+|---|---|---|
+| PUT, SHA-256 in a header | 97,000 | 129 µs |
+| PUT, signed chunks and a CRC32 trailer | 91,000 | 150 µs |
+| GET | 91,000 | 125 µs |
+
+That is nine times the peak load's uploads, so nothing was tuned. On one core, CRC32 ran at 48 GB/s, SHA-256 at 1.6, our
+table-driven CRC64NVME at 1.5 and MD5 at 0.7. MD5 is the slowest of those and the store does not keep one, so an ETag is the
+write id, with the suffix that tells clients not to compare it with their own MD5.
