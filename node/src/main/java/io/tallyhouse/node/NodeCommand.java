@@ -1,0 +1,71 @@
+package io.tallyhouse.node;
+
+import ch.qos.logback.classic.LoggerContext;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.node.config.NodeSettings;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Run one node in the foreground, until SIGTERM or Ctrl-C.")
+final class NodeCommand implements Subcommand {
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(20);
+
+    @Option(names = "--config", required = true, paramLabel = "F", description = "See docs/operations.md.")
+    Path configFile;
+
+    /** A pipe closes however its owner dies, so a temporary cluster leaves no process behind. */
+    @Option(names = "--until-input-ends", hidden = true)
+    boolean untilInputEnds;
+
+    private final CountDownLatch finished = new CountDownLatch(1);
+    private volatile int exitCode = 1;
+
+    @Override
+    public Integer call() throws Exception {
+        NodeConfig config = NodeConfig.read(configFile);
+        LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();
+        logging.getLogger("io.tallyhouse").setLevel(config.settings().get(NodeSettings.LOG_LEVEL));
+        Logger log = logging.getLogger(Node.class);
+        Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> log.error("Thread {} died", thread, bug));
+
+        Thread main = Thread.currentThread();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(main)));
+        if (untilInputEnds) {
+            Thread.ofPlatform().daemon().start(NodeCommand::exitWhenInputEnds);
+        }
+        try (Node node = new Node(config)) {
+            node.start();
+            Thread.sleep(Long.MAX_VALUE);
+        } catch (InterruptedException told) {
+            log.info("Stopped");
+            exitCode = 0;
+        } finally {
+            finished.countDown();
+        }
+        return exitCode;
+    }
+
+    private void stop(Thread main) {
+        main.interrupt();
+        var _ = Uninterruptibles.awaitUninterruptibly(finished, STOP_LIMIT);
+        // Left to itself, the JVM would report a clean stop as death by a signal.
+        Runtime.getRuntime().halt(exitCode);
+    }
+
+    private static void exitWhenInputEnds() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException ended) {
+            LoggerFactory.getLogger(Node.class).warn("Standard input broke", ended);
+        }
+        System.exit(0);
+    }
+}

@@ -1,0 +1,47 @@
+package io.tallyhouse.node.config;
+
+import com.google.common.collect.Sets;
+import io.tallyhouse.cluster.ClusterSettings;
+import io.tallyhouse.model.Setting;
+import io.tallyhouse.model.Settings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Every module's settings. */
+public final class KnownSettings {
+    public static final List<Setting<?>> ALL = Stream.of(NodeSettings.ALL, ClusterSettings.ALL)
+            .flatMap(List::stream)
+            .distinct()
+            .sorted(Comparator.comparing(Setting::key))
+            .toList();
+
+    private KnownSettings() {}
+
+    /** Refuses an unknown key or a bad value now, rather than when something first reads it. */
+    static void check(Settings settings) {
+        List<String> keys = ALL.stream().map(Setting::key).toList();
+        for (String key : settings.given().keySet()) {
+            if (!keys.contains(key)) {
+                String nearest = keys.stream()
+                        .min(Comparator.comparingInt(known -> difference(known, key)))
+                        .orElseThrow();
+                throw new IllegalArgumentException("unknown setting '%s'; the nearest is '%s'".formatted(key, nearest));
+            }
+        }
+        ALL.forEach(settings::get);
+    }
+
+    private static int difference(String one, String other) {
+        return Sets.symmetricDifference(letterPairs(one), letterPairs(other)).size();
+    }
+
+    private static Set<String> letterPairs(String text) {
+        return IntStream.range(1, text.length())
+                .mapToObj(end -> text.substring(end - 1, end + 1))
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,115 @@
+package io.tallyhouse.node.config;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import io.tallyhouse.cluster.ClusterNode;
+import io.tallyhouse.cluster.Role;
+import java.net.URI;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The {@code member.<id>.*} lines of a configuration, which list the cluster's nodes. */
+public final class Members {
+    static final String PREFIX = "member.";
+
+    private static final Pattern KEY =
+            Pattern.compile("member\\.([a-zA-Z0-9][a-zA-Z0-9_-]{0,62})\\.(peer-address|url|s3-url|roles)");
+
+    private Members() {}
+
+    /** The lines that place a member with every role. */
+    public static Map<String, String> lines(String id, String peerAddress, URI url, URI s3Url) {
+        return Map.of(
+                key(id, "peer-address"),
+                peerAddress,
+                key(id, "url"),
+                url.toString(),
+                key(id, "s3-url"),
+                s3Url.toString());
+    }
+
+    static List<ClusterNode> parse(Map<String, String> lines) {
+        Set<String> ids = new TreeSet<>();
+        for (String key : lines.keySet()) {
+            Matcher matcher = KEY.matcher(key);
+            if (!matcher.matches()) {
+                throw new IllegalArgumentException(
+                        "unknown setting '%s'; expected member.<id>.peer-address, .url, .s3-url or .roles"
+                                .formatted(key));
+            }
+            ids.add(matcher.group(1));
+        }
+        List<ClusterNode> members = ids.stream().map(id -> member(id, lines)).toList();
+        Set<String> taken = new HashSet<>();
+        for (ClusterNode member : members) {
+            for (String address : List.of(
+                    member.peerAddress(),
+                    member.url().getAuthority(),
+                    member.s3Url().getAuthority())) {
+                if (!taken.add(address)) {
+                    throw new IllegalArgumentException("the address " + address + " is given twice");
+                }
+            }
+        }
+        return members;
+    }
+
+    private static ClusterNode member(String id, Map<String, String> lines) {
+        return new ClusterNode(
+                id,
+                lines.containsKey(key(id, "roles"))
+                        ? value(lines, key(id, "roles"), Members::roles, "some of catalog, store and worker")
+                        : EnumSet.allOf(Role.class),
+                value(lines, key(id, "peer-address"), Members::hostAndPort, "host:port"),
+                value(lines, key(id, "url"), Members::url, "http://host:port"),
+                value(lines, key(id, "s3-url"), Members::url, "http://host:port"));
+    }
+
+    private static String key(String id, String field) {
+        return PREFIX + id + "." + field;
+    }
+
+    private static <T> T value(Map<String, String> lines, String key, Function<String, T> parser, String expected) {
+        String text = lines.getOrDefault(key, "").strip();
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException problem) {
+            throw new IllegalArgumentException(
+                    "setting %s cannot be '%s': expected %s".formatted(key, text, expected), problem);
+        }
+    }
+
+    private static Set<Role> roles(String text) {
+        return Splitter.on(',')
+                .trimResults()
+                .splitToStream(text.toUpperCase(Locale.ROOT))
+                .map(Role::valueOf)
+                .collect(Collectors.toSet());
+    }
+
+    private static String hostAndPort(String text) {
+        HostAndPort address = HostAndPort.fromString(text);
+        if (address.getHost().isEmpty() || address.getPortOrDefault(0) == 0) {
+            throw new IllegalArgumentException("no host or no port");
+        }
+        return text;
+    }
+
+    private static URI url(String text) {
+        URI url = URI.create(text.replaceFirst("/$", ""));
+        if (url.getHost() == null || !url.toString().equals("http://" + url.getHost() + ":" + url.getPort())) {
+            throw new IllegalArgumentException("more or less than a scheme, host and port");
+        }
+        hostAndPort(url.getAuthority());
+        return url;
+    }
+}

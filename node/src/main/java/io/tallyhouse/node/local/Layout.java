@@ -1,0 +1,117 @@
+package io.tallyhouse.node.local;
+
+import io.tallyhouse.cluster.ClusterNode;
+import io.tallyhouse.node.config.ConfigFile;
+import io.tallyhouse.node.config.Members;
+import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.node.config.NodeSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * A local cluster's files: {@code nodeN.properties}, {@code nodeN.log} and the data directory {@code nodeN}. The first
+ * two stay outside the third, so that a node still starts after its disk is wiped.
+ */
+record Layout(Path directory) {
+    private static final int PORTS_PER_NODE = 3;
+    private static final int MAX_NODES = (PortRange.SIZE - 1) / PORTS_PER_NODE;
+    private static final int MAX_FIRST_PORT = 65536 - PortRange.SIZE;
+    private static final String FIRST_NODE = "node1";
+
+    static Layout in(Path directory) throws IOException {
+        return new Layout(Files.createDirectories(directory).toRealPath());
+    }
+
+    Path configFile(String node) {
+        return directory.resolve(node + ".properties");
+    }
+
+    Path logFile(String node) {
+        return directory.resolve(node + ".log");
+    }
+
+    boolean exists() {
+        return Files.exists(configFile(FIRST_NODE));
+    }
+
+    NodeConfig config(String node) throws IOException {
+        return NodeConfig.read(configFile(node));
+    }
+
+    List<String> nodeIds() throws IOException {
+        return ids(config(FIRST_NODE).members().size());
+    }
+
+    int firstPort() throws IOException {
+        ClusterNode first = config(FIRST_NODE).self();
+        return first.url().getPort();
+    }
+
+    /** Writes every node's configuration, keeping its secrets and earlier settings, or nothing if any is invalid. */
+    void configure(int nodes, int firstPort, Map<String, String> settings) throws IOException {
+        if (nodes < 1 || nodes > MAX_NODES) {
+            throw new IllegalArgumentException("a local cluster has 1 to " + MAX_NODES + " nodes");
+        }
+        if (firstPort < 1 || firstPort > MAX_FIRST_PORT) {
+            throw new IllegalArgumentException("the first port must be from 1 to " + MAX_FIRST_PORT);
+        }
+        Map<String, String> shared = exists()
+                ? ConfigFile.read(configFile(FIRST_NODE))
+                : Map.of(NodeSettings.CLUSTER_SECRET.key(), newSecret(), NodeSettings.ADMIN_TOKEN.key(), newSecret());
+        Map<Path, Map<String, String>> files = new LinkedHashMap<>();
+        // The first node's file goes last: it marks the cluster as existing.
+        for (String id : ids(nodes).reversed()) {
+            Path file = configFile(id);
+            Map<String, String> lines = new HashMap<>(exists() && Files.exists(file) ? ConfigFile.read(file) : shared);
+            Map<String, String> placement = placement(id, nodes, firstPort);
+            for (String key : settings.keySet()) {
+                if (placement.containsKey(key)) {
+                    throw new IllegalArgumentException("in a local cluster, " + key + " cannot be set");
+                }
+            }
+            lines.putAll(placement);
+            lines.putAll(settings);
+            var _ = new NodeConfig(file, lines);
+            files.put(file, lines);
+        }
+        for (var file : files.entrySet()) {
+            ConfigFile.write(file.getKey(), file.getValue());
+        }
+    }
+
+    private static Map<String, String> placement(String self, int nodes, int firstPort) {
+        Map<String, String> lines =
+                new HashMap<>(Map.of(NodeSettings.ID.key(), self, NodeSettings.DIRECTORY.key(), self));
+        int port = firstPort;
+        for (String id : ids(nodes)) {
+            lines.putAll(Members.lines(id, "127.0.0.1:" + (port + 2), loopback(port), loopback(port + 1)));
+            port += PORTS_PER_NODE;
+        }
+        return lines;
+    }
+
+    private static List<String> ids(int nodes) {
+        return IntStream.rangeClosed(1, nodes)
+                .mapToObj(number -> "node" + number)
+                .toList();
+    }
+
+    private static URI loopback(int port) {
+        return URI.create("http://127.0.0.1:" + port);
+    }
+
+    private static String newSecret() {
+        byte[] secret = new byte[32];
+        new SecureRandom().nextBytes(secret);
+        return HexFormat.of().formatHex(secret);
+    }
+}

@@ -1,0 +1,207 @@
+package io.tallyhouse.node.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.node.local.NodeProcesses.Lifetime;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A cluster on this machine's loopback interface, one process a node. */
+public final class LocalCluster implements AutoCloseable {
+    private static final int DEFAULT_NODES = 3;
+    private static final int DEFAULT_PORT = 8100;
+    private static final Duration START_LIMIT = Duration.ofMinutes(3);
+    /** A node with much to catch up on is left to finish while the cluster serves. */
+    private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(1);
+
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int LOG_TAIL_BYTES = 4000;
+
+    private final Layout layout;
+    private final NodeProcesses processes;
+    private final Closeable ports;
+    private volatile ClusterFile description = new ClusterFile("", List.of());
+
+    private LocalCluster(Layout layout, NodeProcesses processes, Closeable ports) {
+        this.layout = layout;
+        this.processes = processes;
+        this.ports = ports;
+    }
+
+    /** A cluster on free ports whose nodes end with this process at the latest. Returns once it serves. */
+    public static LocalCluster startTemporary(
+            Path directory, int nodes, Map<String, String> settings, List<String> jvmOptions)
+            throws IOException, InterruptedException {
+        Layout layout = Layout.in(directory);
+        // A random start keeps clear of ports that a cluster has only just left.
+        PortRange ports =
+                PortRange.reserve(PortRange.SIZE * ThreadLocalRandom.current().nextInt(200, 300));
+        LocalCluster cluster =
+                new LocalCluster(layout, new NodeProcesses(layout, Lifetime.ATTACHED, jvmOptions), ports::close);
+        try {
+            layout.configure(nodes, ports.first(), settings);
+            cluster.up();
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException failure) {
+            cluster.close();
+            throw failure;
+        }
+    }
+
+    /** Creates or resumes a cluster that outlives this process. Returns once it serves. */
+    public static ClusterFile startDetached(
+            Path directory, Optional<Integer> nodes, Optional<Integer> port, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        Layout layout = Layout.in(directory);
+        NodeProcesses processes = new NodeProcesses(layout, Lifetime.DETACHED, List.of());
+        try (FileChannel _ = lock(layout);
+                PortRange free = layout.exists() || port.isPresent() ? null : PortRange.reserve(DEFAULT_PORT)) {
+            if (layout.exists()) {
+                checkResumable(layout, processes, nodes, port);
+                layout.configure(layout.nodeIds().size(), port.orElse(layout.firstPort()), settings);
+            } else {
+                layout.configure(
+                        nodes.orElse(DEFAULT_NODES), free == null ? port.orElseThrow() : free.first(), settings);
+            }
+            LocalCluster cluster = new LocalCluster(layout, processes, () -> {});
+            cluster.up();
+            return cluster.description;
+        }
+    }
+
+    public static void stopDetached(Path directory) throws IOException {
+        List<ClusterFile.Entry> nodes = ClusterFile.read(directory).nodes();
+        Layout layout = Layout.in(directory);
+        try (FileChannel _ = lock(layout)) {
+            new NodeProcesses(layout, Lifetime.DETACHED, List.of())
+                    .stop(nodes.stream().map(ClusterFile.Entry::id).toList());
+        }
+    }
+
+    public String adminToken() {
+        return description.adminToken();
+    }
+
+    public List<ClusterFile.Entry> nodes() {
+        return description.nodes();
+    }
+
+    /** Empty while the node is down. */
+    public Optional<ProcessHandle> process(String node) {
+        return processes.find(node);
+    }
+
+    /** Starts one node, if it is down, without waiting for it to serve. */
+    public synchronized void start(String node) throws IOException {
+        if (process(node).isEmpty()) {
+            processes.start(node, layout.nodeIds().size());
+            describe();
+        }
+    }
+
+    /** Starts the nodes that are down and waits until all serve. If that fails, it stops those that it started. */
+    public void up() throws IOException, InterruptedException {
+        Map<String, Long> startedAtLogByte = new HashMap<>();
+        long beganNanos = System.nanoTime();
+        try (Readiness readiness = new Readiness()) {
+            describe();
+            for (; ; Thread.sleep(POLL)) {
+                startThoseDown(startedAtLogByte);
+                Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
+                Optional<String> obstacle = readiness.obstacle(description, waited.compareTo(CATCH_UP_LIMIT) < 0);
+                if (obstacle.isEmpty()) {
+                    return;
+                }
+                if (waited.compareTo(START_LIMIT) > 0) {
+                    throw new IOException("%s; see the logs in %s".formatted(obstacle.get(), layout.directory()));
+                }
+            }
+        } catch (IOException failure) {
+            processes.stop(startedAtLogByte.keySet());
+            throw failure;
+        }
+    }
+
+    /** Stops the nodes and keeps their data. */
+    @Override
+    public void close() throws IOException {
+        try (ports) {
+            processes.stop(nodes().stream().map(ClusterFile.Entry::id).toList());
+        }
+    }
+
+    // Repeated while waiting, because a node that was killed a moment ago may still have looked alive.
+    private void startThoseDown(Map<String, Long> startedAtLogByte) throws IOException {
+        for (ClusterFile.Entry node : nodes()) {
+            Path log = layout.logFile(node.id());
+            if (process(node.id()).isEmpty()) {
+                Long logStart =
+                        startedAtLogByte.putIfAbsent(node.id(), log.toFile().length());
+                if (logStart != null) {
+                    throw new IOException(
+                            "%s did not start. From %s:%n%s".formatted(node.id(), log, tail(log, logStart)));
+                }
+                start(node.id());
+            }
+        }
+    }
+
+    private synchronized void describe() throws IOException {
+        List<ClusterFile.Entry> entries = new ArrayList<>();
+        String adminToken = "";
+        for (String id : layout.nodeIds()) {
+            NodeConfig config = layout.config(id);
+            adminToken = config.adminToken();
+            entries.add(new ClusterFile.Entry(
+                    id,
+                    config.self().url(),
+                    config.self().s3Url(),
+                    processes.latestPid(id),
+                    config.directory().toString()));
+        }
+        description = new ClusterFile(adminToken, entries);
+        description.write(layout.directory());
+    }
+
+    private static void checkResumable(
+            Layout layout, NodeProcesses processes, Optional<Integer> nodes, Optional<Integer> port)
+            throws IOException {
+        List<String> ids = layout.nodeIds();
+        if (nodes.orElse(ids.size()) != ids.size()) {
+            throw new IllegalArgumentException(
+                    "the cluster in %s has %d nodes".formatted(layout.directory(), ids.size()));
+        }
+        if (port.orElse(layout.firstPort()) != layout.firstPort()
+                && ids.stream().anyMatch(id -> processes.find(id).isPresent())) {
+            throw new IllegalArgumentException(
+                    "the cluster is running on port %d; `down` must come before a move".formatted(layout.firstPort()));
+        }
+    }
+
+    private static FileChannel lock(Layout layout) throws IOException {
+        FileChannel channel = FileChannel.open(layout.directory().resolve(".lock"), CREATE, WRITE);
+        var _ = channel.lock();
+        return channel;
+    }
+
+    private static String tail(Path log, long fromByte) throws IOException {
+        try (InputStream in = Files.newInputStream(log)) {
+            in.skipNBytes(Math.max(fromByte, Files.size(log) - LOG_TAIL_BYTES));
+            return new String(in.readAllBytes(), UTF_8).strip();
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.tallyhouse.node.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Starts, finds and stops the processes of one local cluster. */
+final class NodeProcesses {
+    /** Whether nodes outlive the process that starts them. */
+    enum Lifetime {
+        DETACHED,
+        ATTACHED
+    }
+
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(20);
+    /** No process has it, whereas {@code kill} would take 0 or -1 to mean many. */
+    private static final long NO_PID = Integer.MAX_VALUE;
+
+    private static final long MIN_HEAP_MB = 512;
+    private static final long MAX_HEAP_MB = 8192;
+
+    private final Layout layout;
+    private final Lifetime lifetime;
+    private final List<String> jvmOptions;
+    private final Map<String, Process> children = new ConcurrentHashMap<>();
+
+    NodeProcesses(Layout layout, Lifetime lifetime, List<String> jvmOptions) {
+        this.layout = layout;
+        this.lifetime = lifetime;
+        this.jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    void start(String node, int nodesOnMachine) throws IOException {
+        List<String> command = new ArrayList<>();
+        if (lifetime == Lifetime.DETACHED) {
+            // Both replace themselves with the node, keeping the pid. Only Linux has the first.
+            command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        Resources.readLines(Resources.getResource(NodeProcesses.class, "jvm.options"), UTF_8).stream()
+                .filter(line -> line.startsWith("-"))
+                .forEach(command::add);
+        command.add("-Xmx" + heapMb(nodesOnMachine) + "m");
+        command.addAll(jvmOptions);
+        Splitter.on(' ')
+                .omitEmptyStrings()
+                .split(System.getenv().getOrDefault("TALLYHOUSE_JAVA_OPTS", ""))
+                .forEach(command::add);
+        command.addAll(List.of(
+                "io.tallyhouse.node.Main",
+                "node",
+                "--config",
+                layout.configFile(node).toString()));
+
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(layout.directory().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(layout.logFile(node).toFile()));
+        // Not an argument: the JDK reads only the first page of another process's command line.
+        builder.environment().put("CLASSPATH", absoluteClassPath());
+        if (lifetime == Lifetime.DETACHED) {
+            builder.redirectInput(new File("/dev/null"));
+        } else {
+            builder.command().add("--until-input-ends");
+        }
+        children.put(node, builder.start());
+    }
+
+    /** Goes by the command line, since a remembered pid may belong to a stranger by now. */
+    Optional<ProcessHandle> find(String node) {
+        Process child = children.get(node);
+        if (child != null && child.isAlive()) {
+            return Optional.of(child.toHandle());
+        }
+        return ProcessHandle.allProcesses()
+                .filter(process -> isNode(process, node))
+                .findAny();
+    }
+
+    long latestPid(String node) {
+        Process child = children.get(node);
+        return child != null ? child.pid() : find(node).map(ProcessHandle::pid).orElse(NO_PID);
+    }
+
+    /** Asks them all to stop, and kills those that do not. */
+    void stop(Collection<String> nodes) {
+        nodes.forEach(node -> find(node).ifPresent(ProcessHandle::destroy));
+        long deadlineNanos = System.nanoTime() + STOP_LIMIT.toNanos();
+        for (String node : nodes) {
+            for (Optional<ProcessHandle> process = find(node); process.isPresent(); process = find(node)) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    process.get().destroyForcibly();
+                }
+                Uninterruptibles.sleepUninterruptibly(POLL);
+            }
+        }
+    }
+
+    private boolean isNode(ProcessHandle process, String node) {
+        String ending = " io.tallyhouse.node.Main node --config " + layout.configFile(node);
+        return process.info()
+                .commandLine()
+                .filter(line -> line.endsWith(ending) || line.endsWith(ending + " --until-input-ends"))
+                .isPresent();
+    }
+
+    /** The heaps share a third of the memory; the rest is for RocksDB, the page cache and the clients. */
+    private static long heapMb(int nodesOnMachine) {
+        long memoryMb =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return Math.clamp(memoryMb / 3 / nodesOnMachine, MIN_HEAP_MB, MAX_HEAP_MB);
+    }
+
+    private static String absoluteClassPath() {
+        return String.join(
+                File.pathSeparator,
+                Splitter.on(File.pathSeparator)
+                        .omitEmptyStrings()
+                        .splitToStream(System.getProperty("java.class.path"))
+                        .map(entry -> new File(entry).getAbsolutePath())
+                        .toList());
+    }
+}

@@ -1,0 +1,76 @@
+package io.tallyhouse.node.local;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A hundred free loopback ports. Listening on the last one is the reservation: every process on the machine sees it,
+ * and it ends with its owner.
+ */
+public final class PortRange implements AutoCloseable {
+    static final int SIZE = 100;
+    /** Higher ports are given to outgoing connections, which could take one while its node is down. */
+    static final int FIRST_EPHEMERAL = 32768;
+
+    private final ServerSocket reservation;
+
+    private PortRange(ServerSocket reservation) {
+        this.reservation = reservation;
+    }
+
+    /** @param from a multiple of 100 */
+    static PortRange reserve(int from) throws IOException {
+        for (int first = from; first + SIZE <= FIRST_EPHEMERAL; first += SIZE) {
+            Optional<ServerSocket> reservation = listen(first + SIZE - 1);
+            if (reservation.isPresent()) {
+                if (IntStream.range(first, first + SIZE - 1).allMatch(PortRange::isFree)) {
+                    return new PortRange(reservation.get());
+                }
+                reservation.get().close();
+            }
+        }
+        throw new IOException("no range of " + SIZE + " ports is free from " + from);
+    }
+
+    /** Throws an exception that names the address and the reason, if it cannot be listened on. */
+    public static void checkFree(InetSocketAddress address) throws IOException {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.bind(address);
+        } catch (IOException busy) {
+            throw new IOException(
+                    "cannot listen on %s:%d: %s"
+                            .formatted(address.getHostString(), address.getPort(), busy.getMessage()),
+                    busy);
+        }
+    }
+
+    int first() {
+        return reservation.getLocalPort() - SIZE + 1;
+    }
+
+    @Override
+    public void close() throws IOException {
+        reservation.close();
+    }
+
+    private static boolean isFree(int port) {
+        try {
+            checkFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            return true;
+        } catch (IOException busy) {
+            return false;
+        }
+    }
+
+    private static Optional<ServerSocket> listen(int port) {
+        try {
+            return Optional.of(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+        } catch (IOException busy) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.tallyhouse.node.local;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Asks a cluster's nodes how far they have come. */
+final class Readiness implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(TIMEOUT)
+            .build();
+
+    /**
+     * What keeps the cluster from being ready, if anything.
+     *
+     * @param redundant whether every replica must have caught up, and not just a majority
+     */
+    Optional<String> obstacle(ClusterFile cluster, boolean redundant) throws InterruptedException {
+        for (ClusterFile.Entry node : cluster.nodes()) {
+            try {
+                get(node.url().resolve("/health"), cluster);
+                JsonNode status = JSON.readTree(get(node.url().resolve("/admin/v1/cluster"), cluster));
+                List<String> waiting = status.required("shards")
+                        .valueStream()
+                        .filter(shard -> redundant ? !shard.path("healthy").asBoolean() : !shard.hasNonNull("leader"))
+                        .map(shard -> shard.path("id").asText())
+                        .toList();
+                if (!waiting.isEmpty()) {
+                    return Optional.of("%s finds shards %s not ready".formatted(node.id(), waiting));
+                }
+            } catch (IOException notYet) {
+                return Optional.of("%s does not serve: %s".formatted(node.id(), notYet));
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private String get(URI url, ClusterFile cluster) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .header("Authorization", "Bearer " + cluster.adminToken())
+                .timeout(TIMEOUT)
+                .build();
+        HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
+        if (reply.statusCode() != 200) {
+            throw new IOException(url + " answered " + reply.statusCode());
+        }
+        return reply.body();
+    }
+}
