@@ -22,6 +22,10 @@ then a queue's weight, and pipelining needs no code. A plain read timeout was no
 resets it, and a deadline would kill an honest upload of many gigabytes. Each request has a store of patience instead: waiting
 uses it up, each KiB earns a second back, and time spent in the store is not counted.
 
+Each request's memory is bounded, but 16,384 connections that each send a 4 MiB document would still exhaust the heap. So
+requests are admitted by estimated bytes. A fixed share for each tenant would be tiny with 4,000 of them, or useless against
+three offenders; the rule is the one that switches use for shared buffers: a tenant may hold as much as is still free.
+
 ## Cost
 
 A throwaway program replayed signed 5 KB requests on 32 connections, against a store that discards its input. These are

@@ -8,7 +8,13 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one socket's requests in order, on a virtual thread of its own. */
-record Connection(SocketChannel channel, Inbound inbound, Dispatcher dispatcher, Duration idle, Duration stall)
+record Connection(
+        SocketChannel channel,
+        Inbound inbound,
+        OpenConnections open,
+        Dispatcher dispatcher,
+        Duration idle,
+        Duration stall)
         implements Runnable {
 
     @Override
@@ -20,6 +26,7 @@ record Connection(SocketChannel channel, Inbound inbound, Dispatcher dispatcher,
                 wait = idle;
             }
         } finally {
+            open.closed(channel);
             inbound.close();
             var _ = channel.close();
         }
@@ -32,7 +39,9 @@ record Connection(SocketChannel channel, Inbound inbound, Dispatcher dispatcher,
             return false;
         }
         Exchange exchange = new Exchange(request, channel, inbound, stall);
+        open.beganRequest(channel);
         dispatcher.serve(exchange);
+        open.endedRequest(channel);
         return exchange.finish();
     }
 }

@@ -2,6 +2,7 @@ package io.tallyhouse.store.s3;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** Takes a request through authentication to its operation, and turns any failure into S3's error reply. */
 final class Dispatcher {
     private final Authenticator authenticator;
+    private final RequestMemory memory;
     private final ObjectReads reads;
     private final ObjectWrites writes;
     private final Listings listings;
@@ -23,8 +25,10 @@ final class Dispatcher {
             Authenticator authenticator,
             ObjectStore store,
             RenderedObjects rendered,
-            long maxObjectBytes,
+            Settings settings,
             MeterRegistry meters) {
+        long maxObjectBytes = settings.get(S3Settings.MAX_OBJECT_BYTES);
+        this.memory = new RequestMemory(settings.get(S3Settings.REQUEST_MEMORY_BYTES));
         this.authenticator = authenticator;
         this.reads = new ObjectReads(store, rendered);
         this.writes = new ObjectWrites(store, maxObjectBytes);
@@ -41,7 +45,7 @@ final class Dispatcher {
             Operation operation = Operation.of(exchange.request(), call.target());
             operationName = operation.name();
             checkNames(call.target());
-            run(operation, call);
+            admit(operation, call);
         } catch (IOException | RuntimeException problem) {
             refuse(exchange, S3Exception.from(problem));
         }
@@ -74,6 +78,17 @@ final class Dispatcher {
         }
         if (!target.key().isEmpty()) {
             ObjectKeys.check(target.key());
+        }
+    }
+
+    private void admit(Operation operation, Call call) throws IOException {
+        int tenant = call.grant().table().tenant();
+        long bytes = RequestMemory.estimateBytes(operation, call.exchange().request());
+        memory.take(tenant, bytes);
+        try {
+            run(operation, call);
+        } finally {
+            memory.giveBack(tenant, bytes);
         }
     }
 

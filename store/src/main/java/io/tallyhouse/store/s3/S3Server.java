@@ -37,12 +37,8 @@ public final class S3Server implements AutoCloseable {
             Settings settings,
             InstantSource clock,
             MeterRegistry meters) {
-        Dispatcher dispatcher = new Dispatcher(
-                new Authenticator(credentials, clock),
-                store,
-                rendered,
-                settings.get(S3Settings.MAX_OBJECT_BYTES),
-                meters);
+        Dispatcher dispatcher =
+                new Dispatcher(new Authenticator(credentials, clock), store, rendered, settings, meters);
         Acceptor acceptor = new Acceptor(dispatcher, settings, meters);
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),

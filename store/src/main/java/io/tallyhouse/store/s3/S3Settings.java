@@ -14,8 +14,11 @@ public final class S3Settings {
             Setting.count("s3.max-connections", 16_384, "S3 connections that a node keeps open");
     static final Setting<Long> MAX_OBJECT_BYTES =
             Setting.bytes("s3.max-object-bytes", 64L << 30, "The largest object that an S3 client may upload");
+    static final Setting<Long> REQUEST_MEMORY_BYTES =
+            Setting.bytes("s3.request-memory-bytes", 1L << 30, "Memory for the S3 requests under way on a node");
 
-    public static final List<Setting<?>> ALL = List.of(IDLE, STALL, MAX_CONNECTIONS, MAX_OBJECT_BYTES);
+    public static final List<Setting<?>> ALL =
+            List.of(IDLE, STALL, MAX_CONNECTIONS, MAX_OBJECT_BYTES, REQUEST_MEMORY_BYTES);
 
     private S3Settings() {}
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.store.s3;
 
+import static io.tallyhouse.model.TableId.BUCKET;
 import static io.tallyhouse.store.s3.Front.KEY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.CountingInputStream;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.store.CredentialIssuer.Access;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -194,17 +196,49 @@ class ConnectionTest {
         }
     }
 
+    /** An upload that the server has accepted, and whose body it now waits for. */
+    private static Socket beginUpload(Front node, String key) throws IOException {
+        Socket socket = node.connect();
+        socket.getOutputStream()
+                .write(WireRequest.put(key, new byte[1])
+                        .with("Expect: 100-continue")
+                        .with("Connection: close")
+                        .headBytes());
+        assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+        return socket;
+    }
+
+    private static void finishUpload(Socket socket) throws IOException {
+        socket.getOutputStream().write(0);
+        assertThat(readUntilClosed(socket)).contains("HTTP/1.1 200");
+    }
+
     @Test
-    void connectionsAreBounded() throws IOException {
-        try (Front small = new Front(store, Map.of("s3.max-connections", "1"));
-                Socket first = small.connect()) {
-            awaitConnections(small, 1);
-            try (Socket second = small.connect()) {
-                assertThat(readUntilClosed(second)).isEmpty();
+    void atTheLimitASilentConnectionMakesWayAndABusyOneDoesNot() throws IOException {
+        try (Front small = new Front(store, Map.of("s3.max-connections", "2", "s3.stall-seconds", "600"));
+                Socket first = beginUpload(small, KEY);
+                Socket silent = small.connect()) {
+            awaitConnections(small, 2);
+            try (Socket second = beginUpload(small, KEY);
+                    Socket excess = small.connect()) {
+                assertThat(readUntilClosed(silent)).isEmpty();
+                assertThat(readUntilClosed(excess)).isEmpty();
+                finishUpload(first);
+                finishUpload(second);
             }
-            first.getOutputStream()
-                    .write(WireRequest.get(KEY).with("Connection: close").bytes());
-            assertThat(readUntilClosed(first)).startsWith("HTTP/1.1 404");
+        }
+    }
+
+    @Test
+    void aTenantThatHoldsItsShareOfMemoryIsSlowedAndOthersAreNot() throws IOException {
+        try (Front small = new Front(store, Map.of("s3.request-memory-bytes", "300000"));
+                Socket holder = beginUpload(small, KEY)) {
+            assertThatThrownBy(() -> small.put(KEY, new byte[1])).hasMessageContaining("too many requests");
+            small.client(Front.credentials(Front.OTHER_TENANTS_TABLE, Access.READ), _ -> {})
+                    .headBucket(request -> request.bucket(BUCKET));
+
+            finishUpload(holder);
+            small.put(KEY, new byte[1]);
         }
     }
 }
