@@ -1,0 +1,49 @@
+package io.tallyhouse.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * A number in the machine's memory that outlives a process but not a reboot. Moved after each sync and before the
+ * acknowledgement, it lets a restarted process prove that its data directory is not an old copy.
+ */
+public final class DiskMark implements Closeable {
+    private final FileChannel file;
+
+    public DiskMark(Path dataDirectory) throws IOException {
+        file = FileChannel.open(fileFor(dataDirectory), CREATE, READ, WRITE, NOFOLLOW_LINKS);
+    }
+
+    /** Deleting this file has the effect of a reboot. */
+    public static Path fileFor(Path dataDirectory) {
+        String owner = System.getProperty("user.name") + ":"
+                + dataDirectory.toAbsolutePath().normalize();
+        return Path.of("/dev/shm", "tallyhouse-mark-" + Hashing.sha256().hashString(owner, UTF_8));
+    }
+
+    /** Whether a directory whose last sync wrote this stamp has everything that was ever acknowledged from it. */
+    public boolean proves(long stampOnDisk) throws IOException {
+        ByteBuffer mark = ByteBuffer.allocate(Long.BYTES);
+        return file.read(mark, 0) == Long.BYTES && mark.getLong(0) <= stampOnDisk;
+    }
+
+    /** Stamps must never repeat or fall, even across a recovery. */
+    public void moveTo(long stamp) throws IOException {
+        file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, stamp), 0);
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}
