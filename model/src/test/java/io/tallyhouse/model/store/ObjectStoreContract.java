@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,9 +31,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 public abstract class ObjectStoreContract {
     private static final int LARGE = 5_000_001;
 
-    private final String prefix = UUID.randomUUID() + "/";
+    private String prefix;
 
     protected abstract ObjectStore store();
+
+    @BeforeEach
+    void choosePrefix() {
+        prefix = UUID.randomUUID() + "/";
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5_000, 65_536, 65_537, 262_144, 262_145, 1 << 20, 2 << 20, LARGE})

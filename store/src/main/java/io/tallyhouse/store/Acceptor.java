@@ -1,0 +1,120 @@
+package io.tallyhouse.store;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Prepare;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Row;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A holder's side of Paxos. Promises stay in memory, so a put costs one sync and not two: the disk has only a ceiling
+ * over all of them, which a restart takes as its promise for every key. Keys share promises by hash, so memory is
+ * fixed; a promise that is too high only costs a retry.
+ */
+final class Acceptor {
+    private static final int PROMISE_BITS = 20;
+
+    private final Disk disk;
+    private final BallotClock ballots;
+    private final DiskThreads indexThreads;
+    private final long[] promises = new long[1 << PROMISE_BITS];
+    private final Multiset<String> unsyncedKeys = ConcurrentHashMultiset.create();
+    private long floor;
+
+    Acceptor(Disk disk, BallotClock ballots, DiskThreads indexThreads) {
+        this.disk = disk;
+        this.ballots = ballots;
+        this.indexThreads = indexThreads;
+        raiseFloor(disk.index().state().getBallotCeiling());
+    }
+
+    /** Refuses every ballot up to this one from now on. Votes admitted before are ahead in the writer's queue. */
+    synchronized void raiseFloor(long ballot) {
+        ballots.observe(ballot);
+        floor = Math.max(floor, ballot);
+    }
+
+    /** This node's synced votes, without leaving the calling thread if they are all recent. */
+    CompletableFuture<Response> votes(List<String> keys, Response.Builder response) {
+        Index index = disk.index();
+        for (String key : keys) {
+            Row row = index.recentRow(key);
+            if (row == null) {
+                List<String> rest = keys.subList(response.getVotesCount(), keys.size());
+                return indexThreads.run(rest.stream().mapToInt(String::length).sum(), () -> {
+                    rest.forEach(other -> response.addVotes(index.row(other).getVote()));
+                    return response.build();
+                });
+            }
+            response.addVotes(row.getVote());
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    CompletableFuture<Response> prepare(Prepare prepare) {
+        if (prepare.getNeedsSpace()) {
+            disk.space().requireRoom();
+        }
+        List<String> keys = prepare.getKeysList();
+        long ballot = prepare.getBallot();
+        Response.Builder response = Response.newBuilder();
+        synchronized (this) {
+            // Strictly above, so that of two proposers who drew the same ballot only one can get a majority.
+            keys.forEach(key -> response.addGranted(ballot > promised(key)));
+            promise(keys, ballot);
+        }
+        response.setClock(ballots.next());
+        boolean diskIsBehind = ballot > disk.index().state().getBallotCeiling()
+                || keys.stream().anyMatch(unsyncedKeys::contains)
+                || disk.writer().isFailing();
+        return diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
+    }
+
+    CompletableFuture<Response> accept(Accept accept) {
+        List<Proposal> proposals =
+                accept.getProposalsList().stream().map(this::checked).toList();
+        List<String> keys = Lists.transform(proposals, Proposal::getKey);
+        long ballot = accept.getBallot();
+        Response.Builder response = Response.newBuilder();
+        CompletableFuture<DiskState> synced;
+        synchronized (this) {
+            keys.forEach(key -> response.addGranted(ballot > floor && ballot >= promised(key)));
+            promise(keys, ballot);
+            unsyncedKeys.addAll(keys);
+            synced = disk.writer().submit(accept.getSerializedSize(), batch -> {
+                for (int position = 0; position < proposals.size(); position++) {
+                    response.setGranted(
+                            position, response.getGranted(position) && batch.vote(ballot, proposals.get(position)));
+                }
+            });
+        }
+        return synced.whenComplete((_, _) -> keys.forEach(unsyncedKeys::remove))
+                .thenApply(state -> response.setClock(state.getStamp()).build());
+    }
+
+    private Proposal checked(Proposal proposal) {
+        if (!proposal.getPayload().hasBlocks()) {
+            return proposal;
+        }
+        Blocks.requireIntact(proposal.getKey(), 0, proposal.getPayload().getBlocks());
+        return disk.space().isFull() ? proposal.toBuilder().clearPayload().build() : proposal;
+    }
+
+    private long promised(String key) {
+        return Math.max(floor, promises[RecentRows.slotOf(key, PROMISE_BITS)]);
+    }
+
+    private void promise(List<String> keys, long ballot) {
+        ballots.observe(ballot);
+        for (String key : keys) {
+            int slot = RecentRows.slotOf(key, PROMISE_BITS);
+            promises[slot] = Math.max(promises[slot], ballot);
+        }
+    }
+}

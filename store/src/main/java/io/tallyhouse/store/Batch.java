@@ -1,0 +1,218 @@
+package io.tallyhouse.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Location;
+import io.tallyhouse.store.format.Payload;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Vote;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** Changes that are synced together. It keeps the index's queues and totals in step with the rows. */
+final class Batch {
+    /** How far ahead of the clock promises are covered, so that few of them wait for a sync. */
+    private static final long CEILING_MARGIN = 2 * BallotClock.SECOND;
+
+    private static final byte[] NOTHING = {};
+
+    private final Index index;
+    private final Packs packs;
+    private final LargeFiles files;
+    private final BallotClock ballots;
+    private final long nowMs;
+    private final DiskState.Builder state;
+    private final Map<String, Row> rows = new HashMap<>();
+    private final List<Database.Edit> edits = new ArrayList<>();
+    private final Map<Long, Long> liveBytesByPack = new HashMap<>();
+    private final List<Long> claimedUploads = new ArrayList<>();
+
+    Batch(Index index, Packs packs, LargeFiles files, BallotClock ballots, long nowMs) {
+        this.index = index;
+        this.packs = packs;
+        this.files = files;
+        this.ballots = ballots;
+        this.nowMs = nowMs;
+        this.state = index.state().toBuilder();
+    }
+
+    DiskState.Builder state() {
+        return state;
+    }
+
+    Row row(String key) {
+        Row row = rows.get(key);
+        return row != null ? row : index.row(key);
+    }
+
+    /**
+     * Records a vote, keeping the bytes that the row has if they are the same, and otherwise taking those of the
+     * proposal. False, with nothing changed, if that leaves it without bytes that it must have.
+     */
+    boolean vote(long ballot, Proposal proposal) {
+        Row old = row(proposal.getKey());
+        if (old.getVote().getBallot() >= ballot) {
+            return false;
+        }
+        Row.Builder row = Row.newBuilder();
+        Vote.Builder vote = Vote.newBuilder().setBallot(ballot);
+        if (proposal.hasWrite()) {
+            vote.setWrite(proposal.getWrite());
+            if (old.getVote().getWrite().getSha256().equals(proposal.getWrite().getSha256())) {
+                row = old.toBuilder();
+                vote.setHeld(old.getVote().getHeld());
+            }
+            if (!vote.getHeld() && store(proposal.getPayload(), row)) {
+                vote.setHeld(true);
+            }
+            if (!vote.getHeld() && !proposal.getBytesMayFollow()) {
+                return false;
+            }
+        }
+        replace(proposal.getKey(), old, row.setVote(vote).setSequence(advanceFeed()));
+        return true;
+    }
+
+    /** Gives a row other bytes for the same vote. False if they are an upload that has gone. */
+    boolean relocate(String key, Payload payload, boolean intact) {
+        Row old = row(key);
+        Row.Builder row = old.toBuilder();
+        if (!store(payload, row)) {
+            return false;
+        }
+        row.getVoteBuilder().setHeld(intact);
+        replace(key, old, row);
+        return true;
+    }
+
+    /** Notes that a copy is damaged, or is gone altogether, unless the row has moved on from {@code location}. */
+    void distrust(String key, Location location, boolean gone) {
+        Row old = row(key);
+        if (old.hasLocation() && old.getLocation().equals(location)) {
+            Row.Builder row = old.toBuilder();
+            row.getVoteBuilder().setHeld(false);
+            replace(key, old, gone ? row.clearLocation() : row);
+        }
+    }
+
+    /** Removes a row without a trace, unless it has been voted on since {@code sequence}. */
+    void forget(String key, long sequence) {
+        Row old = row(key);
+        if (old.getSequence() == sequence) {
+            replace(key, old, Row.newBuilder());
+        }
+    }
+
+    void setLoose(long file, boolean loose) {
+        edit(Section.LOOSE_FILES.key(file), loose, () -> NOTHING);
+    }
+
+    long advanceFeed() {
+        return state.setLastSequence(ballots.next()).getLastSequence();
+    }
+
+    /** Bytes are synced before the rows that name them. */
+    DiskState commit() throws IOException {
+        packs.sync();
+        liveBytesByPack.forEach(
+                (pack, bytes) -> edit(Section.PACK_USE.key(pack), bytes > 0, () -> Longs.toByteArray(bytes)));
+        state.setStamp(ballots.next()).setBallotCeiling(state.getStamp() + CEILING_MARGIN);
+        index.commit(edits, rows, state.build());
+        packs.committed(liveBytesByPack);
+        return index.state();
+    }
+
+    /** Call whether or not the batch was committed. */
+    void end() {
+        claimedUploads.forEach(files::forget);
+    }
+
+    private boolean store(Payload payload, Row.Builder row) {
+        if (payload.hasBlocks()) {
+            row.setLocation(packs.append(payload.getBlocks()));
+            return true;
+        }
+        OptionalLong file = payload.hasUpload() ? files.claim(payload.getUpload()) : OptionalLong.empty();
+        if (file.isPresent()) {
+            claimedUploads.add(payload.getUpload());
+            row.setLocation(Location.newBuilder().setFile(file.getAsLong()));
+        }
+        return file.isPresent();
+    }
+
+    private void replace(String key, Row old, Row.Builder changed) {
+        if (!changed.getVote().hasWrite() || changed.getVote().getHeld()) {
+            changed.clearWantedSinceMs();
+        } else if (!changed.hasWantedSinceMs()) {
+            changed.setWantedSinceMs(nowMs);
+        }
+        Row row = changed.build();
+        rows.put(key, row);
+        if (old.getSequence() != row.getSequence()) {
+            trackVote(key, old, -1);
+            trackVote(key, row, 1);
+        }
+        if (!old.getLocation().equals(row.getLocation())) {
+            trackLocation(key, old, -1);
+            trackLocation(key, row, 1);
+        }
+        trackWanted(key, old, -1);
+        trackWanted(key, row, 1);
+    }
+
+    private void trackVote(String key, Row row, int sign) {
+        if (!row.hasVote()) {
+            return;
+        }
+        Supplier<byte[]> entry = () -> FeedEntry.newBuilder()
+                .setKey(key)
+                .setBallot(row.getVote().getBallot())
+                .setSequence(row.getSequence())
+                .setAtMs(nowMs)
+                .setVotesBefore(state.getVotes())
+                .build()
+                .toByteArray();
+        edit(Section.FEED.key(row.getSequence()), sign > 0, entry);
+        if (row.getVote().hasWrite()) {
+            state.setObjects(state.getObjects() + sign);
+            state.setObjectBytes(
+                    state.getObjectBytes() + sign * row.getVote().getWrite().getSize());
+        } else {
+            edit(Section.TOMBSTONES.key(row.getSequence()), sign > 0, entry);
+            state.setTombstones(state.getTombstones() + sign);
+        }
+        state.setVotes(state.getVotes() + Math.max(sign, 0));
+    }
+
+    private void trackLocation(String key, Row row, int sign) {
+        Location location = row.getLocation();
+        long bytes = Blocks.framedSize(row.getVote().getWrite().getSize());
+        if (location.getFile() != 0) {
+            setLoose(location.getFile(), sign < 0);
+        } else if (location.getPack() != 0) {
+            long pack = location.getPack();
+            edit(Section.PACKED.key(pack, location.getOffset()), sign > 0, () -> key.getBytes(UTF_8));
+            liveBytesByPack.put(pack, liveBytesByPack.getOrDefault(pack, packs.liveBytes(pack)) + sign * bytes);
+        }
+    }
+
+    private void trackWanted(String key, Row row, int sign) {
+        if (row.hasWantedSinceMs()) {
+            edit(Section.WANTED.key(key, row.getWantedSinceMs()), sign > 0, () -> key.getBytes(UTF_8));
+            state.setWanted(state.getWanted() + sign);
+        }
+    }
+
+    private void edit(byte[] key, boolean present, Supplier<byte[]> value) {
+        edits.add(new Database.Edit(key, present ? value.get() : null));
+    }
+}

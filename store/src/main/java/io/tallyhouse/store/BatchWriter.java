@@ -1,0 +1,120 @@
+package io.tallyhouse.store;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.store.format.DiskState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one thread that changes the index and the packs. Whatever gathers during one sync shares the next. */
+final class BatchWriter implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
+    private static final int MAX_STEPS = 1_024;
+
+    private record Step(Consumer<Batch> action, CompletableFuture<DiskState> done) {}
+
+    private static final Step STOP = new Step(_ -> {}, new CompletableFuture<>());
+
+    private final Supplier<Batch> batches;
+    private final DiskMark mark;
+    private final DiskSpace space;
+    private final ByteBudget budget = new ByteBudget();
+    private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+    private final Thread thread;
+    private boolean closed;
+    private volatile boolean failing;
+
+    BatchWriter(Supplier<Batch> batches, DiskMark mark, DiskSpace space) {
+        this.batches = batches;
+        this.mark = mark;
+        this.space = space;
+        thread = Thread.ofPlatform().name("store-writer").daemon().start(this::run);
+    }
+
+    /** Runs {@code action} after all that were submitted before, and completes once its batch is synced. */
+    CompletableFuture<DiskState> submit(int bytes, Consumer<Batch> action) {
+        return budget.admit(bytes, () -> enqueue(new Step(action, new CompletableFuture<>())));
+    }
+
+    DiskState commit(Consumer<Batch> action) {
+        return Futures.await(submit(0, action));
+    }
+
+    CompletableFuture<DiskState> flush() {
+        return submit(0, _ -> {});
+    }
+
+    /** After a failed batch and until a good one, the disk may hold votes that reads do not show. */
+    boolean isFailing() {
+        return failing;
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+            steps.add(STOP);
+        }
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private synchronized CompletableFuture<DiskState> enqueue(Step step) {
+        if (closed) {
+            return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is stopping"));
+        }
+        steps.add(step);
+        return step.done();
+    }
+
+    private void run() {
+        for (boolean stop = false; !stop; ) {
+            List<Step> taken = new ArrayList<>();
+            taken.add(Uninterruptibles.takeUninterruptibly(steps));
+            steps.drainTo(taken, MAX_STEPS);
+            stop = taken.remove(STOP);
+            if (!taken.isEmpty()) {
+                write(taken);
+            }
+        }
+    }
+
+    private void write(List<Step> taken) {
+        try {
+            DiskState state = commitAll(taken);
+            failing = false;
+            taken.forEach(step -> step.done().complete(state));
+        } catch (IOException | RuntimeException | Error problem) {
+            if (!failing) {
+                LOG.error("The store cannot write, and refuses changes until it can", problem);
+            }
+            failing = true;
+            taken.forEach(step -> step.done().completeExceptionally(problem));
+        }
+        space.refresh();
+    }
+
+    private DiskState commitAll(List<Step> taken) throws IOException {
+        Batch batch = batches.get();
+        try {
+            taken.forEach(step -> step.action().accept(batch));
+            DiskState state = batch.commit();
+            if (!state.getRecovering()) {
+                mark.moveTo(state.getStamp());
+            }
+            return state;
+        } finally {
+            batch.end();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Write;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a caller wants done to one key, and how far that has come. Used by one thread at a time. */
+final class Change {
+    private final String key;
+    private final UnaryOperator<Optional<Write>> rule;
+    private final boolean rewrites;
+    private final @Nullable Staged own;
+    private @Nullable Staged copied;
+    private @Nullable Write outcome;
+    private boolean proposedOwnBytes;
+    private boolean storedOwnBytes;
+
+    private Change(String key, UnaryOperator<Optional<Write>> rule, boolean rewrites, @Nullable Staged own) {
+        this.key = key;
+        this.rule = rule;
+        this.rewrites = rewrites;
+        this.own = own;
+    }
+
+    /** Each attempt takes a new id, since an earlier one may have been completed and deleted by others meanwhile. */
+    static Change create(String key, Staged staged) {
+        return new Change(key, current -> current.or(() -> Optional.of(withNewId(staged.write()))), false, staged);
+    }
+
+    static Change delete(String key, Set<Long> writeIds) {
+        return new Change(key, current -> current.filter(write -> !writeIds.contains(write.getId())), false, null);
+    }
+
+    /** Finishes whatever was begun, so that a majority agree. */
+    static Change settle(String key) {
+        return new Change(key, UnaryOperator.identity(), false, null);
+    }
+
+    /** Has every holder vote again for what the key holds, so that one that missed it catches up. */
+    static Change repair(String key) {
+        return new Change(key, UnaryOperator.identity(), true, null);
+    }
+
+    String key() {
+        return key;
+    }
+
+    /** What the key held when the change took effect. */
+    Optional<Write> outcome() {
+        return Optional.ofNullable(outcome);
+    }
+
+    boolean needsSpace() {
+        return own != null;
+    }
+
+    /** Whether a holder may have the caller's bytes, so that a failure leaves the outcome unknown. */
+    boolean proposedOwnBytes() {
+        return proposedOwnBytes;
+    }
+
+    boolean storedOwnBytes() {
+        return storedOwnBytes;
+    }
+
+    Optional<Write> applyTo(Optional<Write> current) {
+        return rule.apply(current);
+    }
+
+    /** Whether the votes show {@code next} to be so already, with nothing that this change could add. */
+    boolean isMetBy(Tally tally, Optional<Write> next) {
+        boolean canAddCopy =
+                !tally.hasEnoughCopies() && next.flatMap(this::bytesOf).isPresent();
+        return !rewrites && tally.isDecided() && next.equals(tally.write()) && !canAddCopy;
+    }
+
+    Optional<Staged> bytesOf(Write write) {
+        return Stream.of(own, copied)
+                .filter(staged -> staged != null && staged.matches(write))
+                .findFirst();
+    }
+
+    /** Keeps the bytes of another writer's unfinished write, and returns those that it kept before. */
+    Optional<Staged> swapCopy(@Nullable Staged staged) {
+        Optional<Staged> previous = Optional.ofNullable(copied);
+        copied = staged;
+        return previous;
+    }
+
+    void proposing(Proposal proposal) {
+        proposedOwnBytes |= carriesOwnBytes(proposal);
+    }
+
+    void finish(Optional<Write> write) {
+        outcome = write.orElse(null);
+    }
+
+    void finish(Proposal accepted) {
+        outcome = accepted.hasWrite() ? accepted.getWrite() : null;
+        storedOwnBytes = carriesOwnBytes(accepted);
+    }
+
+    private boolean carriesOwnBytes(Proposal proposal) {
+        return own != null && proposal.hasPayload() && own.matches(proposal.getWrite());
+    }
+
+    private static Write withNewId(Write write) {
+        return write.toBuilder()
+                .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                .build();
+    }
+}

@@ -1,0 +1,133 @@
+package io.tallyhouse.store;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.store.format.Keys;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Write;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Finds out what keys hold. In the usual case that is one call to one other node. */
+final class Checker {
+    /** Long enough that a healthy node rarely needs a second asked, and short beside a commit's budget. */
+    private static final long HEDGE_NANOS = 2_000_000;
+
+    private static final class Question {
+        final String key;
+        Optional<Write> answer = Optional.empty();
+
+        Question(String key) {
+            this.key = key;
+        }
+    }
+
+    private final Coordinator coordinator;
+    private final Peers peers;
+
+    Checker(Coordinator coordinator) {
+        this.coordinator = coordinator;
+        this.peers = coordinator.peers();
+    }
+
+    /** What a majority have decided for each key. */
+    List<Optional<Write>> decided(List<String> keys) {
+        return check(keys, Tally::isDecided);
+    }
+
+    /** The same, and a majority hold the bytes of each write, which are copied first if need be. */
+    List<Optional<Write>> safelyStored(List<String> keys) {
+        return check(keys, tally -> tally.isDecided() && tally.hasEnoughCopies());
+    }
+
+    private List<Optional<Write>> check(List<String> keys, Predicate<Tally> sure) {
+        List<Question> questions = new ArrayList<>(Lists.transform(keys, Question::new));
+        coordinator
+                .placement()
+                .inBatches(questions, question -> question.key, (holders, batch) -> answer(holders, batch, sure));
+        return Lists.transform(questions, question -> question.answer);
+    }
+
+    private void answer(List<String> holders, List<Question> questions, Predicate<Tally> sure) {
+        int majority = Placement.majorityOf(holders);
+        Deadline deadline = new Deadline(coordinator.timeout());
+        for (List<Question> open = questions; ; ) {
+            Replies replies = lookUp(holders, open, sure, deadline);
+            if (replies.answers().size() < majority) {
+                deadline.pauseOrThrow(replies.shortfall());
+                continue;
+            }
+            List<Question> left = new ArrayList<>();
+            Set<String> undecided = new HashSet<>();
+            Replies refills = new Replies();
+            for (int position = 0; position < open.size(); position++) {
+                Question question = open.get(position);
+                Tally tally = Tally.of(replies.answers().values(), position, majority);
+                if (sure.test(tally)) {
+                    question.answer = tally.write();
+                    continue;
+                }
+                left.add(question);
+                if (tally.isDecided()) {
+                    askForCopies(question.key, replies.answers(), position, refills);
+                } else {
+                    undecided.add(question.key);
+                }
+            }
+            if (left.isEmpty()) {
+                return;
+            }
+            if (left.size() < open.size()) {
+                deadline.renew();
+            }
+            deadline.pauseOrThrow(Failure.UNAVAILABLE.because("too few intact copies of " + left.getFirst().key));
+            coordinator.proposer().apply(undecided.stream().map(Change::settle).toList());
+            refills.awaitUntil(_ -> false, Replies.STRAGGLER_NANOS);
+            open = left;
+        }
+    }
+
+    /** Asks a majority, and turns to another holder if one fails, is slow or disagrees. */
+    private Replies lookUp(List<String> holders, List<Question> questions, Predicate<Tally> sure, Deadline deadline) {
+        int majority = Placement.majorityOf(holders);
+        Request request = Request.newBuilder()
+                .setLookup(Keys.newBuilder().addAllKeys(Lists.transform(questions, question -> question.key)))
+                .build();
+        Predicate<Map<String, Response>> enough = answers -> {
+            boolean all = answers.size() >= majority;
+            for (int position = 0; all && position < questions.size(); position++) {
+                all = sure.test(Tally.of(answers.values(), position, majority));
+            }
+            return all;
+        };
+        Replies replies = new Replies();
+        Iterator<String> nodes = peers.bestFirst(holders);
+        for (int asked = 1; nodes.hasNext(); asked++) {
+            String node = nodes.next();
+            replies.expect(node, peers.call(node, request));
+            if (asked >= majority && nodes.hasNext() && replies.awaitUntil(enough, HEDGE_NANOS)) {
+                return replies;
+            }
+        }
+        if (replies.awaitUntil(answers -> answers.size() >= majority, deadline.remainingNanos())) {
+            replies.awaitUntil(enough, Replies.STRAGGLER_NANOS);
+        }
+        return replies;
+    }
+
+    private void askForCopies(String key, Map<String, Response> answers, int position, Replies refills) {
+        Request request = Request.newBuilder().setRefill(key).build();
+        answers.forEach((node, answer) -> {
+            if (!answer.getVotes(position).getHeld()) {
+                refills.expect(node, peers.call(node, request));
+            }
+        });
+    }
+}

@@ -1,0 +1,70 @@
+package io.tallyhouse.store;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.store.format.Location;
+import io.tallyhouse.store.format.Payload;
+import io.tallyhouse.store.format.Row;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. */
+final class Compactor {
+    private static final int OBJECTS_PER_STEP = 64;
+
+    private record Move(String key, Row row, Optional<ByteString> blocks) {}
+
+    private final Disk disk;
+    private final Copies copies;
+
+    Compactor(Disk disk, Copies copies) {
+        this.disk = disk;
+        this.copies = copies;
+    }
+
+    void compactAll() throws IOException {
+        List<Packs.Use> wasteful = disk.packs().uses().stream()
+                .filter(use -> use.garbageBytes() >= use.liveBytes())
+                .sorted(Comparator.comparingLong(Packs.Use::liveBytes))
+                .toList();
+        for (Packs.Use use : wasteful) {
+            compact(use.pack());
+        }
+    }
+
+    private void compact(long pack) throws IOException {
+        disk.writer().commit(_ -> disk.packs().finish(pack));
+        for (long offset = 0; disk.packs().liveBytes(pack) > 0; ) {
+            List<Map.Entry<Long, String>> page = disk.index().packed(pack, offset, OBJECTS_PER_STEP);
+            if (page.isEmpty()) {
+                break;
+            }
+            List<Move> moves = new ArrayList<>();
+            for (Map.Entry<Long, String> packed : page) {
+                Row row = disk.index().row(packed.getValue());
+                if (row.getLocation().getPack() == pack) {
+                    moves.add(new Move(packed.getValue(), row, copies.readStored(row, 0, Blocks.CHUNK_BLOCKS)));
+                }
+            }
+            disk.writer().commit(batch -> moves.forEach(move -> apply(move, batch)));
+            offset = page.getLast().getKey() + 1;
+        }
+        disk.packs().deleteIfUnused(pack);
+    }
+
+    private static void apply(Move move, Batch batch) {
+        Location from = move.row().getLocation();
+        if (move.blocks().isEmpty()) {
+            batch.distrust(move.key(), from, true);
+        } else if (batch.row(move.key()).getLocation().equals(from)) {
+            ByteString blocks = move.blocks().get();
+            batch.relocate(
+                    move.key(),
+                    Payload.newBuilder().setBlocks(blocks).build(),
+                    Blocks.areIntact(move.key(), 0, blocks));
+        }
+    }
+}

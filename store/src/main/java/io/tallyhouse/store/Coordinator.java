@@ -1,0 +1,33 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.transport.Transport;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Set;
+
+/** The parts with which any node, whether it holds copies or not, works on a key's holders. */
+record Coordinator(
+        Placement placement,
+        Peers peers,
+        InstantSource clock,
+        BallotClock ballots,
+        Duration timeout,
+        CopyReader reader,
+        Uploader uploader,
+        Proposer proposer) {
+    static Coordinator create(Transport transport, Placement placement, Settings settings, InstantSource clock) {
+        Duration timeout = settings.get(StoreSettings.REQUEST_TIMEOUT);
+        BallotClock ballots = new BallotClock(clock);
+        Peers peers = new Peers(transport, ballots, timeout);
+        CopyReader reader = new CopyReader(placement, peers);
+        Uploader uploader = new Uploader(peers, clock);
+        Proposer proposer = new Proposer(placement, peers, ballots, timeout, reader, uploader);
+        return new Coordinator(placement, peers, clock, ballots, timeout, reader, uploader, proposer);
+    }
+
+    /** The other nodes that hold some of what this one holds. */
+    Set<String> partners() {
+        return placement.partnersOf(peers.self());
+    }
+}

@@ -1,0 +1,96 @@
+package io.tallyhouse.store;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.store.format.Location;
+import io.tallyhouse.store.format.Read;
+import io.tallyhouse.store.format.Row;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads this node's copies, and notes any damage that a read finds so that it is repaired. */
+final class Copies {
+    private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+
+    private final Disk disk;
+    private final Counter damaged;
+
+    Copies(Disk disk, MeterRegistry meters) {
+        this.disk = disk;
+        this.damaged = meters.counter("store.copies.damaged");
+    }
+
+    ByteString readVerified(Read read) {
+        String key = read.getKey();
+        Row row = disk.index().row(key);
+        if (!Tally.isFor(row.getVote(), read.getWriteId()) || !row.hasLocation()) {
+            throw Failure.NOT_FOUND.because("no copy of " + key);
+        }
+        Optional<ByteString> blocks = readStored(row, read.getFirstBlock(), read.getBlockCount())
+                .filter(stored -> Blocks.areIntact(key, read.getFirstBlock(), stored));
+        if (blocks.isPresent()) {
+            return blocks.get();
+        }
+        // A copy that was deleted or compacted during the read is not damaged.
+        if (row.getVote().getHeld() && disk.index().row(key).getLocation().equals(row.getLocation())) {
+            LOG.warn("The copy of {} in {} is damaged, and will be replaced", key, path(row.getLocation()));
+            damaged.increment();
+            disk.writer().commit(batch -> batch.distrust(key, row.getLocation(), false));
+        }
+        throw Failure.UNAVAILABLE.because("the copy of " + key + " is damaged");
+    }
+
+    /** Unverified. Empty if the disk has lost the blocks; an error that says nothing about them is thrown. */
+    Optional<ByteString> readStored(Row row, long firstBlock, long blockCount) {
+        long start = firstBlock * Blocks.FRAMED_BLOCK_BYTES;
+        long rest = Blocks.framedSize(row.getVote().getWrite().getSize()) - start;
+        if (rest <= 0) {
+            throw Failure.INVALID.because("the range lies outside the object");
+        }
+        ByteBuffer blocks = ByteBuffer.allocate(
+                (int) Math.min(rest, Math.min(blockCount, Blocks.CHUNK_BLOCKS) * Blocks.FRAMED_BLOCK_BYTES));
+        try (FileChannel file = FileChannel.open(path(row.getLocation()), READ)) {
+            return fill(blocks, file, row.getLocation().getOffset() + start)
+                    ? Optional.of(UnsafeByteOperations.unsafeWrap(blocks.array()))
+                    : Optional.empty();
+        } catch (NoSuchFileException gone) {
+            return Optional.empty();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    private static boolean fill(ByteBuffer blocks, FileChannel file, long position) throws ClosedChannelException {
+        try {
+            while (blocks.hasRemaining()) {
+                if (file.read(blocks, position + blocks.position()) < 0) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (ClosedChannelException interrupted) {
+            throw interrupted;
+        } catch (IOException badSector) {
+            return false;
+        }
+    }
+
+    private Path path(Location location) {
+        return location.getFile() != 0
+                ? disk.files().path(location.getFile())
+                : disk.packs().path(location.getPack());
+    }
+}

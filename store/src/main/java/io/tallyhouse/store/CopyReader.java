@@ -1,0 +1,36 @@
+package io.tallyhouse.store;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.store.format.Read;
+import io.tallyhouse.store.format.Request;
+import java.util.Iterator;
+
+/** Fetches blocks of one write from whichever holder has them intact. */
+final class CopyReader {
+    private static final long HEDGE_NANOS = 100_000_000;
+
+    private final Placement placement;
+    private final Peers peers;
+
+    CopyReader(Placement placement, Peers peers) {
+        this.placement = placement;
+        this.peers = peers;
+    }
+
+    /** Tries each holder once, turning to the next as soon as one fails or is slow. */
+    ByteString fetch(Read read) {
+        Request request = Request.newBuilder().setRead(read).build();
+        Replies replies = new Replies();
+        for (Iterator<String> nodes = peers.bestFirst(placement.holders(read.getKey())); nodes.hasNext(); ) {
+            String node = nodes.next();
+            replies.expect(node, peers.call(node, request).thenApply(response -> {
+                Blocks.requireIntact(read.getKey(), read.getFirstBlock(), response.getBlocks());
+                return response;
+            }));
+            if (replies.awaitNext(HEDGE_NANOS)) {
+                break;
+            }
+        }
+        return replies.gather(1, Long.MAX_VALUE).getFirst().getBlocks();
+    }
+}

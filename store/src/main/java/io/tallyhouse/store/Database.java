@@ -1,0 +1,163 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.model.Failure;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB under the index. Any thread may use it, even while it closes. */
+final class Database implements Closeable {
+    private static final long BLOCK_CACHE_BYTES = 128L << 20;
+    private static final long WRITE_BUFFER_BYTES = 32L << 20;
+
+    @FunctionalInterface
+    private interface Access<T> {
+        T run() throws RocksDBException;
+    }
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
+    private final BloomFilter filter = new BloomFilter(10);
+    // Feeds and tombstones are queues, whose scans would otherwise wade through what was deleted from them.
+    private final TablePropertiesCollectorFactory compactDeletions =
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(20_000, 10_000, 0.5);
+    private final Options options = new Options();
+    private final WriteOptions synced = new WriteOptions().setSync(true);
+    private final StampedLock closing = new StampedLock();
+    private final RocksDB rocks;
+    private boolean closed;
+
+    Database(Path directory) throws IOException {
+        options.setCreateIfMissing(true)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.05)
+                .setMemtableWholeKeyFiltering(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setMaxLogFileSize(4 << 20)
+                .setKeepLogFileNum(2)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(cache)
+                        .setFilterPolicy(filter)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true))
+                .setTablePropertiesCollectorFactory(List.of(compactDeletions));
+        try {
+            rocks = RocksDB.open(options, directory.toString());
+        } catch (RocksDBException problem) {
+            closeOptions();
+            throw new IOException(
+                    "cannot open the store's index in " + directory + ": " + problem.getMessage(), problem);
+        }
+    }
+
+    Optional<byte[]> get(byte[] key) {
+        return access(() -> Optional.ofNullable(rocks.get(key)));
+    }
+
+    /** Up to {@code limit} entries from {@code from} and below {@code to}, as they were at one moment. */
+    <T> List<T> scan(byte[] from, byte[] to, int limit, BiFunction<byte[], byte[], T> decode) {
+        return access(() -> {
+            List<T> found = new ArrayList<>();
+            try (Slice bound = new Slice(to);
+                    ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
+                    RocksIterator entries = rocks.newIterator(bounded)) {
+                for (entries.seek(from); entries.isValid(); entries.next()) {
+                    found.add(decode.apply(entries.key(), entries.value()));
+                    if (found.size() == limit) {
+                        break;
+                    }
+                }
+                entries.status();
+            }
+            return found;
+        });
+    }
+
+    /** Applies and syncs all of the edits or none. */
+    void write(List<Edit> edits) {
+        access(() -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                for (Edit edit : edits) {
+                    if (edit.value == null) {
+                        batch.delete(edit.key);
+                    } else {
+                        batch.put(edit.key, edit.value);
+                    }
+                }
+                rocks.write(synced, batch);
+            }
+            return edits;
+        });
+    }
+
+    @Override
+    public void close() {
+        long stamp = closing.writeLock();
+        try {
+            closed = true;
+            rocks.close();
+            closeOptions();
+        } finally {
+            closing.unlockWrite(stamp);
+        }
+    }
+
+    private void closeOptions() {
+        synced.close();
+        options.close();
+        compactDeletions.close();
+        filter.close();
+        cache.close();
+    }
+
+    private <T> T access(Access<T> access) {
+        long stamp = closing.readLock();
+        try {
+            if (closed) {
+                throw Failure.UNAVAILABLE.because("the store is stopping");
+            }
+            return access.run();
+        } catch (RocksDBException problem) {
+            throw new UncheckedIOException(new IOException("the store's index failed", problem));
+        } finally {
+            closing.unlockRead(stamp);
+        }
+    }
+
+    /** A put, or a delete if there is no value. */
+    static final class Edit {
+        private final byte[] key;
+        private final byte @Nullable [] value;
+
+        Edit(byte[] key, byte @Nullable [] value) {
+            this.key = key;
+            this.value = value;
+        }
+    }
+}

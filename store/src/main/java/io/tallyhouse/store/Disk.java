@@ -1,0 +1,93 @@
+package io.tallyhouse.store;
+
+import com.google.common.io.Closer;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.store.format.DiskState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.function.Supplier;
+
+/** One node's data directory, open. */
+record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWriter writer, Closer resources)
+        implements Closeable {
+    private static final String FORMAT = "tallyhouse-store 1";
+
+    /** A directory that cannot be proved current is recorded as recovering before anything else is written. */
+    static Disk open(Path directory, Coordinator coordinator, Settings settings) {
+        Closer resources = Closer.create();
+        try {
+            try {
+                return open(directory, coordinator, settings, resources);
+            } catch (IOException | RuntimeException problem) {
+                resources.close();
+                throw problem;
+            }
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem.getMessage(), problem);
+        }
+    }
+
+    private static Disk open(Path directory, Coordinator coordinator, Settings settings, Closer resources)
+            throws IOException {
+        checkFormat(Directories.create(directory));
+        Path indexDirectory = directory.resolve("index");
+        Path packDirectory = directory.resolve("packs");
+        // Compaction would delete every pack, since no row names one.
+        if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
+            throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
+        }
+        Index index = new Index(resources.register(new Database(Directories.create(indexDirectory))));
+        DiskState found = index.state();
+        boolean isNew = found.getStamp() == 0;
+        long fingerprint =
+                coordinator.placement().fingerprint(coordinator.peers().self());
+        if (!isNew && found.getPlacementFingerprint() != fingerprint) {
+            throw new IOException(directory + " belongs to another node, or to another placement of objects");
+        }
+        BallotClock ballots = coordinator.ballots();
+        InstantSource clock = coordinator.clock();
+        ballots.observe(found.getBallotCeiling());
+        DiskMark mark = resources.register(new DiskMark(directory));
+        boolean current = !isNew && !found.getRecovering() && mark.proves(found.getStamp());
+
+        Packs packs = resources.register(new Packs(packDirectory, index, ballots));
+        LargeFiles files = new LargeFiles(directory.resolve("files"), ballots, clock);
+        DiskSpace space = new DiskSpace(directory, settings.get(StoreSettings.RESERVED_BYTES));
+        Supplier<Batch> batches = () -> {
+            packs.begin();
+            return new Batch(index, packs, files, ballots, clock.millis());
+        };
+        BatchWriter writer = resources.register(new BatchWriter(batches, mark, space));
+        if (!current) {
+            writer.commit(batch -> batch.state()
+                    .setRecovering(true)
+                    .setPlacementFingerprint(fingerprint)
+                    .setScrubEndedAtMs(isNew ? clock.millis() : found.getScrubEndedAtMs()));
+        }
+        return new Disk(index, packs, files, space, writer, resources);
+    }
+
+    private static void checkFormat(Path directory) throws IOException {
+        Path file = directory.resolve("FORMAT");
+        if (!Files.exists(file) || Files.size(file) == 0) {
+            Files.writeString(file, FORMAT + "\n");
+            Directories.sync(file);
+            Directories.sync(directory);
+        }
+        String format = Files.readString(file).strip();
+        if (!format.equals(FORMAT)) {
+            throw new IOException(
+                    "%s has the format '%s'; this release reads '%s'".formatted(directory, format, FORMAT));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+}

@@ -1,0 +1,35 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.model.Failure;
+import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+
+/** Platform threads for work that may wait on the disk, which would pin a virtual thread's carrier. */
+final class DiskThreads implements Closeable {
+    private final ByteBudget budget = new ByteBudget();
+    private final ExecutorService threads;
+
+    DiskThreads(String name, int count) {
+        threads = Executors.newFixedThreadPool(
+                count, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+    }
+
+    <T> CompletableFuture<T> run(int requestBytes, Supplier<T> task) {
+        return budget.admit(requestBytes, () -> {
+            try {
+                return CompletableFuture.supplyAsync(task, threads);
+            } catch (RejectedExecutionException closed) {
+                return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is stopping"));
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        threads.close();
+    }
+}

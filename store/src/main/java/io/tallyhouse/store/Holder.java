@@ -1,0 +1,77 @@
+package io.tallyhouse.store;
+
+import com.google.common.io.Closer;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
+final class Holder {
+    private static final Duration RECOVERY_PAUSE = Duration.ofMillis(50);
+    private static final int INDEX_THREADS = 4;
+    private static final int FILE_THREADS = 16;
+
+    private final Closer resources = Closer.create();
+    private final Jobs jobs = new Jobs();
+    private final Recovery recovery;
+    private final Duration pause;
+
+    Holder(Disk disk, Coordinator coordinator, Settings settings, MeterRegistry meters) {
+        pause = settings.get(StoreSettings.MAINTENANCE_INTERVAL);
+        // Closed in reverse, so that nothing outlives what it uses.
+        resources.register(disk);
+        DiskThreads indexThreads = resources.register(new DiskThreads("store-index", INDEX_THREADS));
+        DiskThreads fileThreads = resources.register(new DiskThreads("store-files", FILE_THREADS));
+        resources.register(jobs);
+        Refiller refiller =
+                resources.register(new Refiller(disk, coordinator, settings.get(StoreSettings.REPAIR_RATE), meters));
+
+        Acceptor acceptor = new Acceptor(disk, coordinator.ballots(), indexThreads);
+        Copies copies = new Copies(disk, meters);
+        Acknowledgements acknowledgements = new Acknowledgements(coordinator.partners());
+        recovery = new Recovery(disk, coordinator, acceptor);
+        Requests requests = new Requests(
+                disk, coordinator, acceptor, copies, recovery, refiller, acknowledgements, indexThreads, fileThreads);
+        coordinator.peers().serve(requests::answer);
+
+        Sweeper sweeper = new Sweeper(disk, acknowledgements);
+        StoreMetrics metrics = new StoreMetrics(meters, coordinator.clock());
+        metrics.watch(disk, sweeper);
+        ReentrantLock repairing = new ReentrantLock();
+        for (String partner : coordinator.partners()) {
+            metrics.watchPartner(partner, disk.index(), acknowledgements);
+            onceCaughtUp(
+                    "follow-" + partner, new Follower(disk, coordinator, partner, acknowledgements, repairing)::follow);
+        }
+        jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
+        jobs.repeat("space", pause, disk.space()::refresh);
+        onceCaughtUp("refill", refiller::refillAll);
+        onceCaughtUp("purge", sweeper::purgeTombstones);
+        onceCaughtUp("sweep", sweeper::deleteLooseFiles);
+        onceCaughtUp("compaction", new Compactor(disk, copies)::compactAll);
+        onceCaughtUp("scrub", new Scrubber(disk, copies, coordinator.clock(), settings)::scrubIfDue);
+    }
+
+    boolean isCaughtUp() {
+        return recovery.isCaughtUp();
+    }
+
+    void close() {
+        try {
+            resources.close();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    private void onceCaughtUp(String name, Jobs.Job job) {
+        jobs.repeat(name, pause, () -> {
+            if (isCaughtUp()) {
+                job.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,135 @@
+package io.tallyhouse.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Row;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads this node's rows and the queues derived from them. Only a {@link Batch} changes them. */
+final class Index {
+    record Wanted(long sinceMs, String key) {}
+
+    private final Database database;
+    private final RecentRows recent = new RecentRows();
+    private volatile DiskState state;
+
+    Index(Database database) {
+        this.database = database;
+        this.state = database.get(Section.STATE.key())
+                .map(bytes -> Formats.parse(DiskState.parser(), bytes))
+                .orElse(DiskState.getDefaultInstance());
+    }
+
+    /** As of the last synced batch. */
+    DiskState state() {
+        return state;
+    }
+
+    long cursorInto(String peer) {
+        return state.getCursorsOrDefault(peer, 0);
+    }
+
+    /** Never touches the disk. */
+    @Nullable
+    Row recentRow(String key) {
+        return recent.get(key);
+    }
+
+    /** The default row if there is none. */
+    Row row(String key) {
+        Row row = recent.get(key);
+        return row != null
+                ? row
+                : database.get(Section.ROWS.key(key))
+                        .map(bytes -> Formats.parse(Row.parser(), bytes))
+                        .orElse(Row.getDefaultInstance());
+    }
+
+    List<Map.Entry<String, Row>> rows(String prefix, String after, int limit) {
+        byte[] first = Section.ROWS.key(prefix);
+        byte[] next = Section.after(Section.ROWS.key(after));
+        // No UTF-8 text has this byte.
+        byte[] end = Bytes.concat(first, new byte[] {(byte) 0xFF});
+        return database.scan(
+                Arrays.compareUnsigned(first, next) > 0 ? first : next,
+                end,
+                limit,
+                (key, row) -> Map.entry(new String(key, 1, key.length - 1, UTF_8), Formats.parse(Row.parser(), row)));
+    }
+
+    /** Entries of the feed, or of its tombstones. */
+    List<FeedEntry> entries(Section section, long after, long through, int limit) {
+        return database.scan(
+                section.key(after + 1),
+                Section.after(section.key(through)),
+                limit,
+                (_, entry) -> Formats.parse(FeedEntry.parser(), entry));
+    }
+
+    /** Oldest first. */
+    List<Wanted> wanted(@Nullable Wanted after, int limit) {
+        if (state.getWanted() == 0) {
+            return List.of();
+        }
+        return database.scan(
+                after == null ? Section.WANTED.key() : Section.after(Section.WANTED.key(after.key(), after.sinceMs())),
+                Section.WANTED.end(),
+                limit,
+                (entry, key) -> new Wanted(Section.firstNumber(entry), new String(key, UTF_8)));
+    }
+
+    /** The keys in a pack, by the offset of their bytes. */
+    List<Map.Entry<Long, String>> packed(long pack, long fromOffset, int limit) {
+        return database.scan(
+                Section.PACKED.key(pack, fromOffset),
+                Section.PACKED.key(pack + 1),
+                limit,
+                (entry, key) -> Map.entry(ByteBuffer.wrap(entry).getLong(1 + Long.BYTES), new String(key, UTF_8)));
+    }
+
+    List<Map.Entry<Long, Long>> liveBytesByPack() {
+        return database.scan(
+                Section.PACK_USE.key(),
+                Section.PACK_USE.end(),
+                Integer.MAX_VALUE,
+                (pack, bytes) -> Map.entry(Section.firstNumber(pack), Longs.fromByteArray(bytes)));
+    }
+
+    List<Long> looseFiles(long after, int limit) {
+        return database.scan(
+                Section.LOOSE_FILES.key(after + 1),
+                Section.LOOSE_FILES.end(),
+                limit,
+                (file, _) -> Section.firstNumber(file));
+    }
+
+    boolean isLoose(long file) {
+        return database.get(Section.LOOSE_FILES.key(file)).isPresent();
+    }
+
+    /** Syncs {@code edits} together with new rows, of which a default one is a removal, and the new state. */
+    void commit(List<Database.Edit> edits, Map<String, Row> rows, DiskState next) {
+        Map<String, ByteString> encoded = new HashMap<>();
+        rows.forEach((key, row) -> {
+            ByteString bytes = row.toByteString();
+            edits.add(new Database.Edit(Section.ROWS.key(key), row.hasVote() ? bytes.toByteArray() : null));
+            encoded.put(key, bytes);
+            // Or a look-up could see the old row after a scan has seen the new.
+            recent.forget(key);
+        });
+        edits.add(new Database.Edit(Section.STATE.key(), next.toByteArray()));
+        database.write(edits);
+        encoded.forEach(recent::put);
+        state = next;
+    }
+}

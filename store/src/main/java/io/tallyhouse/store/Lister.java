@@ -1,0 +1,100 @@
+package io.tallyhouse.store;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Scan;
+import io.tallyhouse.store.format.Vote;
+import io.tallyhouse.store.format.Write;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Lists keys by merging a page from each node's index. */
+final class Lister {
+    private static final Comparator<ByteString> BYTE_ORDER = ByteString.unsignedLexicographicalComparator();
+
+    private final Coordinator coordinator;
+    private final Placement placement;
+    private final Checker checker;
+
+    Lister(Coordinator coordinator, Checker checker) {
+        this.coordinator = coordinator;
+        this.placement = coordinator.placement();
+        this.checker = checker;
+    }
+
+    List<Map.Entry<String, Write>> list(String prefix, String after, int limit) {
+        List<Map.Entry<String, Write>> listed = new ArrayList<>();
+        Scan.Builder scan = Scan.newBuilder().setPrefix(prefix).setAfter(after);
+        // Tombstones take up room in a page, so pages grow until the limit is met.
+        for (int rows = limit; listed.size() < limit; rows = 2 * scan.getLimit()) {
+            Map<String, Response> pages = scanMajorities(
+                    scan.setLimit(Math.min(rows, Placement.BATCH_KEYS)).build());
+            // Beyond the first page to end early, a node's silence about a key means nothing.
+            Optional<ByteString> horizon = pages.values().stream()
+                    .filter(Response::getMore)
+                    .map(page -> page.getKeysBytes(page.getKeysCount() - 1))
+                    .min(BYTE_ORDER);
+            NavigableMap<ByteString, Map<String, Vote>> votes = votesByKey(pages);
+            resolve(horizon.map(last -> votes.headMap(last, true)).orElse(votes), pages.keySet())
+                    .forEach((key, write) -> write.ifPresent(found -> listed.add(Map.entry(key, found))));
+            if (horizon.isEmpty()) {
+                break;
+            }
+            scan.setAfterBytes(horizon.get());
+        }
+        return listed.subList(0, Math.min(limit, listed.size()));
+    }
+
+    private Map<String, Response> scanMajorities(Scan scan) {
+        Request request = Request.newBuilder().setScan(scan).build();
+        for (Deadline deadline = new Deadline(coordinator.timeout()); ; ) {
+            Replies replies = coordinator.peers().askAll(placement.nodes(), request);
+            if (replies.awaitUntil(pages -> placement.isCoveredBy(pages.keySet()), deadline.remainingNanos())) {
+                return replies.answers();
+            }
+            deadline.pauseOrThrow(replies.shortfall());
+        }
+    }
+
+    private static NavigableMap<ByteString, Map<String, Vote>> votesByKey(Map<String, Response> pages) {
+        NavigableMap<ByteString, Map<String, Vote>> votes = new TreeMap<>(BYTE_ORDER);
+        pages.forEach((node, page) -> {
+            for (int row = 0; row < page.getKeysCount(); row++) {
+                votes.computeIfAbsent(page.getKeysBytes(row), _ -> new HashMap<>())
+                        .put(node, page.getVotes(row));
+            }
+        });
+        return votes;
+    }
+
+    private Map<String, Optional<Write>> resolve(Map<ByteString, Map<String, Vote>> votes, Set<String> answered) {
+        Map<String, Optional<Write>> writes = new LinkedHashMap<>();
+        List<String> undecided = new ArrayList<>();
+        votes.forEach((keyBytes, byNode) -> {
+            String key = keyBytes.toStringUtf8();
+            List<String> holders = placement.holders(key);
+            List<Vote> cast = holders.stream()
+                    .filter(answered::contains)
+                    .map(node -> byNode.getOrDefault(node, Vote.getDefaultInstance()))
+                    .toList();
+            Tally tally = new Tally(cast, Placement.majorityOf(holders));
+            writes.put(key, tally.write());
+            if (!tally.isDecided()) {
+                undecided.add(key);
+            }
+        });
+        Iterator<Optional<Write>> decided = checker.decided(undecided).iterator();
+        undecided.forEach(key -> writes.put(key, decided.next()));
+        return writes;
+    }
+}

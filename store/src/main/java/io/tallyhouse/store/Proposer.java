@@ -1,0 +1,78 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.store.format.Write;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Changes keys by rounds of Paxos, one register a key, until each change has taken effect. */
+final class Proposer {
+    /** Bounds the memory and the message that one round's small objects take. */
+    private static final int COPIES_PER_ROUND = 16;
+
+    private final Placement placement;
+    private final Peers peers;
+    private final BallotClock ballots;
+    private final Duration timeout;
+    private final CopyReader reader;
+    private final Uploader uploader;
+
+    Proposer(
+            Placement placement,
+            Peers peers,
+            BallotClock ballots,
+            Duration timeout,
+            CopyReader reader,
+            Uploader uploader) {
+        this.placement = placement;
+        this.peers = peers;
+        this.ballots = ballots;
+        this.timeout = timeout;
+        this.reader = reader;
+        this.uploader = uploader;
+    }
+
+    /** The keys must differ. After a failure, any of the changes may still take effect. */
+    void apply(List<Change> changes) {
+        placement.inBatches(changes, Change::key, (holders, batch) -> {
+            try {
+                runRounds(holders, batch);
+            } finally {
+                batch.forEach(change -> change.swapCopy(null).ifPresent(uploader::discard));
+            }
+        });
+    }
+
+    private void runRounds(List<String> holders, List<Change> changes) {
+        Deadline deadline = new Deadline(timeout);
+        Set<Change> copiedFor = new HashSet<>();
+        for (List<Change> open = changes; !open.isEmpty(); ) {
+            Round round = new Round(peers, holders, ballots.next(), deadline);
+            List<Change> left = round.run(open);
+            boolean progressed = left.size() < open.size();
+            RequestException obstacle = round.obstacle();
+            for (Map.Entry<Change, Write> lacking : round.lackingBytes(COPIES_PER_ROUND)) {
+                try {
+                    copy(lacking.getKey(), lacking.getValue(), holders);
+                    progressed |= copiedFor.add(lacking.getKey());
+                } catch (RequestException unreadable) {
+                    obstacle = unreadable;
+                }
+            }
+            if (progressed) {
+                deadline.renew();
+            } else {
+                deadline.pauseOrThrow(obstacle);
+            }
+            open = left;
+        }
+    }
+
+    private void copy(Change change, Write write, List<String> holders) {
+        Staged staged = uploader.stage(change.key(), ObjectStream.whole(change.key(), write, reader::fetch), holders);
+        change.swapCopy(staged).ifPresent(uploader::discard);
+    }
+}

@@ -1,0 +1,127 @@
+package io.tallyhouse.store;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.store.format.Vote;
+import io.tallyhouse.store.format.Write;
+import java.io.Closeable;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the bytes of writes that this node has voted for, but lacks or has found damaged. */
+final class Refiller implements Closeable {
+    private static final int BACKGROUND_COPIES = 32;
+    private static final int MAX_COPIES = 2 * BACKGROUND_COPIES;
+
+    private final Disk disk;
+    private final Coordinator coordinator;
+    private final RateLimiter bytesPerSecond;
+    private final Counter repaired;
+    private final Map<String, CompletableFuture<Void>> underWay = new HashMap<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("store-refill-", 0).daemon().factory());
+
+    Refiller(Disk disk, Coordinator coordinator, long bytesPerSecond, MeterRegistry meters) {
+        this.disk = disk;
+        this.coordinator = coordinator;
+        this.bytesPerSecond = RateLimiter.create((double) bytesPerSecond);
+        this.repaired = meters.counter("store.copies.repaired");
+    }
+
+    /** For a check that is waiting, so it is not throttled. */
+    CompletableFuture<Void> refill(String key) {
+        return start(key, false);
+    }
+
+    /** Tries every wanted copy once, oldest first, and then throws the last failure. */
+    void refillAll() {
+        AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+        List<Index.Wanted> page = disk.index().wanted(null, Placement.BATCH_KEYS);
+        while (!page.isEmpty() && !threads.isShutdown()) {
+            disk.space().requireRoom();
+            Concurrently.forEach(page, BACKGROUND_COPIES, wanted -> {
+                try {
+                    Futures.await(start(wanted.key(), true));
+                } catch (RuntimeException problem) {
+                    failure.set(problem);
+                }
+            });
+            page = disk.index().wanted(page.getLast(), Placement.BATCH_KEYS);
+        }
+        RuntimeException last = failure.get();
+        if (last != null) {
+            throw last;
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private synchronized CompletableFuture<Void> start(String key, boolean throttled) {
+        CompletableFuture<Void> copy = underWay.get(key);
+        if (copy == null) {
+            if (underWay.size() >= MAX_COPIES) {
+                throw Failure.UNAVAILABLE.because("too many copies are being fetched");
+            }
+            copy = CompletableFuture.runAsync(() -> fetchAndEnd(key, throttled), threads);
+            underWay.put(key, copy);
+        }
+        return copy;
+    }
+
+    private void fetchAndEnd(String key, boolean throttled) {
+        try {
+            Vote vote = disk.index().row(key).getVote();
+            if (vote.hasWrite() && !vote.getHeld()) {
+                fetch(key, vote.getWrite(), throttled);
+            }
+        } finally {
+            synchronized (this) {
+                underWay.remove(key);
+            }
+        }
+    }
+
+    private void fetch(String key, Write write, boolean throttled) {
+        disk.space().requireRoom();
+        InputStream content = ObjectStream.whole(key, write, read -> {
+            ByteString blocks = coordinator.reader().fetch(read);
+            if (throttled) {
+                bytesPerSecond.acquire(blocks.size());
+            }
+            return blocks;
+        });
+        Staged staged = coordinator
+                .uploader()
+                .stage(key, content, List.of(coordinator.peers().self()));
+        try {
+            if (!staged.matches(write)) {
+                throw new IllegalStateException("the copies of " + key + " do not match its SHA-256");
+            }
+            disk.writer().commit(batch -> {
+                Vote vote = batch.row(key).getVote();
+                if (Tally.isFor(vote, write.getId())
+                        && !vote.getHeld()
+                        && batch.relocate(key, staged.payload(), true)) {
+                    repaired.increment();
+                }
+            });
+        } finally {
+            coordinator.uploader().discard(staged);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.tallyhouse.store;
+
+import com.google.common.base.Utf8;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.format.Write;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The object store as any node's code sees it. */
+final class ReplicatedStore implements ObjectStore {
+    private final Coordinator coordinator;
+    private final Checker checker;
+    private final Lister lister;
+
+    ReplicatedStore(Coordinator coordinator) {
+        this.coordinator = coordinator;
+        this.checker = new Checker(coordinator);
+        this.lister = new Lister(coordinator, checker);
+    }
+
+    @Override
+    public StoredObject put(String key, InputStream content) {
+        if (!isKey(key)) {
+            throw Failure.INVALID.because("a key is 1 to " + MAX_KEY_BYTES + " bytes of UTF-8");
+        }
+        Staged staged = coordinator
+                .uploader()
+                .stage(key, content, coordinator.placement().holders(key));
+        Change change = Change.create(key, staged);
+        try {
+            coordinator.proposer().apply(List.of(change));
+        } catch (RequestException failure) {
+            throw change.proposedOwnBytes() ? unknown("storing " + key, failure) : failure;
+        } finally {
+            // Otherwise the slowest holder may be about to vote for them.
+            if (!change.storedOwnBytes()) {
+                coordinator.uploader().discard(staged);
+            }
+        }
+        Write write = change.outcome().orElseThrow();
+        if (!staged.matches(write)) {
+            throw Failure.ALREADY_EXISTS.because("object " + key + " already exists with other content");
+        }
+        return describe(key, write);
+    }
+
+    @Override
+    public List<Optional<StoredObject>> statAll(List<String> keys) {
+        Iterator<Optional<Write>> writes = checker.safelyStored(
+                        keys.stream().filter(ReplicatedStore::isKey).toList())
+                .iterator();
+        List<Optional<StoredObject>> objects = new ArrayList<>(keys.size());
+        for (String key : keys) {
+            objects.add(isKey(key) ? writes.next().map(write -> describe(key, write)) : Optional.empty());
+        }
+        return objects;
+    }
+
+    @Override
+    public InputStream read(StoredObject object, long offset, long length) {
+        if (offset < 0 || length < 0 || length > object.size() - offset) {
+            throw Failure.INVALID.because("the range lies outside object " + object.key());
+        }
+        requireExists(object);
+        return new ObjectStream(object.version(), offset, length, read -> {
+            for (Deadline deadline = new Deadline(coordinator.timeout()); ; ) {
+                try {
+                    return coordinator.reader().fetch(read);
+                } catch (RequestException unreadable) {
+                    requireExists(object);
+                    deadline.pauseOrThrow(unreadable);
+                }
+            }
+        });
+    }
+
+    @Override
+    public List<StoredObject> list(String prefix, String after, int limit) {
+        if (limit < 0) {
+            throw Failure.INVALID.because("a listing's limit cannot be negative");
+        }
+        if (!prefix.isEmpty() && !isKey(prefix)) {
+            return List.of();
+        }
+        return lister.list(prefix, after, limit).stream()
+                .map(entry -> describe(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    @Override
+    public void deleteAll(List<ObjectVersion> versions) {
+        List<Change> changes = new ArrayList<>();
+        versions.stream()
+                .filter(version -> isKey(version.key()))
+                .collect(Collectors.groupingBy(
+                        ObjectVersion::key, Collectors.mapping(ObjectVersion::writeId, Collectors.toSet())))
+                .forEach((key, writeIds) -> changes.add(Change.delete(key, writeIds)));
+        try {
+            coordinator.proposer().apply(changes);
+        } catch (RequestException failure) {
+            throw unknown("deleting", failure);
+        }
+    }
+
+    private void requireExists(StoredObject object) {
+        if (checker.decided(List.of(object.key()))
+                .getFirst()
+                .filter(write -> write.getId() == object.writeId())
+                .isEmpty()) {
+            throw Failure.NOT_FOUND.because("object " + object.key() + " has been deleted");
+        }
+    }
+
+    // An unpaired surrogate would be stored as '?', and so name another key's object.
+    private static boolean isKey(String text) {
+        try {
+            return !text.isEmpty() && Utf8.encodedLength(text) <= MAX_KEY_BYTES;
+        } catch (IllegalArgumentException unpairedSurrogate) {
+            return false;
+        }
+    }
+
+    private static RequestException unknown(String action, RequestException cause) {
+        return Failure.UNKNOWN.because(action + " may or may not take effect: " + cause.getMessage(), cause);
+    }
+
+    private static StoredObject describe(String key, Write write) {
+        return new StoredObject(key, write.getId(), write.getSize(), write.getWrittenAtMs(), write.getCrc32C());
+    }
+}

@@ -1,0 +1,164 @@
+package io.tallyhouse.store;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.store.format.Prepare;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Write;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One ballot over a batch of keys with the same holders: learn the latest votes, then propose what follows. */
+final class Round {
+    private final Peers peers;
+    private final List<String> holders;
+    private final int majority;
+    private final long ballot;
+    private final Deadline deadline;
+    private final List<Change> proposing = new ArrayList<>();
+    private final Accept.Builder accept = Accept.newBuilder();
+    private final List<Staged> payloads = new ArrayList<>();
+    private final Map<Change, Write> lackingBytes = new LinkedHashMap<>();
+    private final List<Change> left = new ArrayList<>();
+    private @Nullable Replies tooFew;
+
+    Round(Peers peers, List<String> holders, long ballot, Deadline deadline) {
+        this.peers = peers;
+        this.holders = holders;
+        this.majority = Placement.majorityOf(holders);
+        this.ballot = ballot;
+        this.deadline = deadline;
+    }
+
+    /** Returns the changes that need another round. */
+    List<Change> run(List<Change> changes) {
+        Collection<Response> promises = prepare(changes);
+        for (int position = 0; position < changes.size(); position++) {
+            Tally tally = promised(promises, position);
+            if (tally.votes().size() < majority) {
+                left.add(changes.get(position));
+            } else {
+                plan(changes.get(position), tally);
+            }
+        }
+        if (!proposing.isEmpty()) {
+            propose();
+        }
+        return left;
+    }
+
+    /** Unfinished writes that these changes must complete first, and so need the bytes of. */
+    List<Map.Entry<Change, Write>> lackingBytes(int limit) {
+        return lackingBytes.entrySet().stream().limit(limit).toList();
+    }
+
+    RequestException obstacle() {
+        return tooFew == null
+                ? Failure.UNAVAILABLE.because("other requests kept overtaking this one in the store")
+                : tooFew.shortfall();
+    }
+
+    private Collection<Response> prepare(List<Change> changes) {
+        Prepare.Builder prepare = Prepare.newBuilder()
+                .setBallot(ballot)
+                .addAllKeys(Lists.transform(changes, Change::key))
+                .setNeedsSpace(changes.stream().anyMatch(Change::needsSpace));
+        Replies replies =
+                peers.askAll(holders, Request.newBuilder().setPrepare(prepare).build());
+        awaitMajority(
+                replies,
+                changes.size(),
+                (answers, position) -> promised(answers, position).isDecided());
+        if (replies.countFailures(DiskSpace.FULL) > holders.size() - majority) {
+            throw replies.shortfall();
+        }
+        return replies.answers().values();
+    }
+
+    private Tally promised(Collection<Response> promises, int position) {
+        return Tally.of(
+                promises.stream()
+                        .filter(promise -> promise.getGranted(position))
+                        .toList(),
+                position,
+                majority);
+    }
+
+    private void plan(Change change, Tally heard) {
+        // When all have answered and none can supply the latest write, waiting will not help. If only one voted for
+        // it, it never existed, and the others are a majority.
+        boolean lost = heard.votes().size() == holders.size() && heard.write().isPresent() && heard.copies() == 0;
+        boolean abandoned = lost && heard.withoutLatestWrite().votes().size() >= majority;
+        Tally tally = abandoned ? heard.withoutLatestWrite() : heard;
+
+        Optional<Write> next = change.applyTo(tally.write());
+        if (!abandoned && change.isMetBy(tally, next)) {
+            change.finish(next);
+            return;
+        }
+        Proposal.Builder proposal = Proposal.newBuilder().setKey(change.key());
+        next.ifPresent(proposal::setWrite);
+        Optional<Staged> bytes = next.flatMap(change::bytesOf);
+        if (bytes.isPresent()) {
+            proposal.setPayload(bytes.get().payload());
+            payloads.add(bytes.get());
+        } else if (tally.isDecided() || (lost && !abandoned)) {
+            proposal.setBytesMayFollow(true);
+        } else if (next.isPresent() && !tally.hasEnoughCopies()) {
+            // Votes without bytes could decide for a write whose only copy a rival round then replaces.
+            lackingBytes.put(change, next.get());
+            left.add(change);
+            return;
+        }
+        Proposal made = proposal.build();
+        change.proposing(made);
+        accept.addProposals(made);
+        proposing.add(change);
+    }
+
+    private void propose() {
+        Request request =
+                Request.newBuilder().setAccept(accept.setBallot(ballot)).build();
+        Replies replies = new Replies();
+        for (String node : holders) {
+            CompletableFuture<?>[] delivered =
+                    payloads.stream().map(staged -> staged.settledAt(node)).toArray(CompletableFuture<?>[]::new);
+            replies.expect(node, CompletableFuture.allOf(delivered).thenCompose(_ -> peers.call(node, request)));
+        }
+        awaitMajority(replies, proposing.size(), this::isAccepted);
+        for (int position = 0; position < proposing.size(); position++) {
+            if (isAccepted(replies.answers().values(), position)) {
+                proposing.get(position).finish(request.getAccept().getProposals(position));
+            } else {
+                left.add(proposing.get(position));
+            }
+        }
+    }
+
+    private boolean isAccepted(Collection<Response> answers, int position) {
+        return answers.stream().filter(answer -> answer.getGranted(position)).count() >= majority;
+    }
+
+    /** Waits for a majority, and briefly for the rest unless the majority were {@code enough} for every key. */
+    private void awaitMajority(Replies replies, int keys, BiPredicate<Collection<Response>, Integer> enough) {
+        if (replies.awaitUntil(answers -> answers.size() >= majority, deadline.remainingNanos())) {
+            replies.awaitUntil(
+                    answers -> IntStream.range(0, keys).allMatch(position -> enough.test(answers.values(), position)),
+                    Replies.STRAGGLER_NANOS);
+        } else {
+            tooFew = replies;
+        }
+    }
+}

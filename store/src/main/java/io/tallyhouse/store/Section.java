@@ -1,0 +1,57 @@
+package io.tallyhouse.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The parts of the index. Each key starts with its section's byte; numbers are big-endian and never negative. */
+enum Section {
+    /** The one {@code DiskState}. */
+    STATE('d'),
+    /** Sequence number: a {@code FeedEntry}, one for each row. */
+    FEED('f'),
+    /** File number: nothing. A file that no row names, because it is being uploaded or is yet to be deleted. */
+    LOOSE_FILES('l'),
+    /** Pack number and offset: the key whose bytes lie there. */
+    PACKED('p'),
+    /** Key: its {@code Row}. */
+    ROWS('r'),
+    /** Sequence number: the {@code FeedEntry} of a tombstone. */
+    TOMBSTONES('t'),
+    /** Pack number: how many of its bytes rows name. */
+    PACK_USE('u'),
+    /** Time and key: the key, whose bytes have been missing or damaged since then. */
+    WANTED('w');
+
+    private final byte tag;
+
+    Section(char tag) {
+        this.tag = (byte) tag;
+    }
+
+    byte[] key(long... numbers) {
+        ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(tag);
+        key.asLongBuffer().put(numbers);
+        return key.array();
+    }
+
+    byte[] key(String text, long... numbersBefore) {
+        return Bytes.concat(key(numbersBefore), text.getBytes(UTF_8));
+    }
+
+    /** Above every key of the section. */
+    byte[] end() {
+        return new byte[] {(byte) (tag + 1)};
+    }
+
+    /** The least key above {@code key}. */
+    static byte[] after(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
+    static long firstNumber(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
+    }
+}

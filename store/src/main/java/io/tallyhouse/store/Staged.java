@@ -1,0 +1,25 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.store.format.Payload;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Write;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Bytes that are ready for holders to vote on: carried in the proposal if small, and otherwise on their disks already.
+ *
+ * @param write describes the bytes; it has no id yet
+ * @param deliveries by node, the last call of a large upload; a slow node's may still be under way
+ */
+record Staged(Write write, Payload payload, Map<String, CompletableFuture<Response>> deliveries) {
+    boolean matches(Write other) {
+        return write.getSha256().equals(other.getSha256());
+    }
+
+    /** Completes when {@code node} has all of the bytes, or never will. */
+    CompletableFuture<?> settledAt(String node) {
+        CompletableFuture<Response> delivery = deliveries.get(node);
+        return delivery == null ? CompletableFuture.completedFuture(null) : delivery.handle((_, _) -> node);
+    }
+}

@@ -1,0 +1,70 @@
+package io.tallyhouse.store;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.tallyhouse.store.format.FeedEntry;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** A holder's sizes, and its backlogs with the age of the oldest item in each. */
+final class StoreMetrics {
+    private final MeterRegistry meters;
+    private final InstantSource clock;
+
+    StoreMetrics(MeterRegistry meters, InstantSource clock) {
+        this.meters = meters;
+        this.clock = clock;
+    }
+
+    void watch(Disk disk, Sweeper sweeper) {
+        Index index = disk.index();
+        gauge("store.objects", Tags.empty(), () -> index.state().getObjects());
+        gauge("store.object.bytes", Tags.empty(), () -> index.state().getObjectBytes());
+        gauge("store.recovering", Tags.empty(), () -> index.state().getRecovering() ? 1 : 0);
+        gauge("store.disk.full", Tags.empty(), () -> disk.space().isFull() ? 1 : 0);
+        gauge("store.tombstones", Tags.empty(), () -> index.state().getTombstones());
+        age("store.tombstones", Tags.empty(), () -> sweeper.oldestTombstone().map(FeedEntry::getAtMs));
+        gauge("store.copies.wanted", Tags.empty(), () -> index.state().getWanted());
+        age(
+                "store.copies.wanted",
+                Tags.empty(),
+                () -> index.wanted(null, 1).stream().findFirst().map(Index.Wanted::sinceMs));
+        gauge(
+                "store.pack.garbage.bytes",
+                Tags.empty(),
+                () -> disk.packs().uses().stream()
+                        .mapToLong(Packs.Use::garbageBytes)
+                        .sum());
+        age("store.scrub", Tags.empty(), () -> Optional.of(index.state().getScrubEndedAtMs()));
+    }
+
+    /** What a partner has yet to confirm. This node reports it, so it shows while the partner is down. */
+    void watchPartner(String partner, Index index, Acknowledgements acknowledgements) {
+        Supplier<Optional<FeedEntry>> oldest =
+                () -> index.entries(Section.FEED, acknowledgements.of(partner), Long.MAX_VALUE, 1).stream()
+                        .findFirst();
+        Tags tags = Tags.of("partner", partner);
+        gauge(
+                "store.repair.backlog",
+                tags,
+                () -> oldest.get()
+                        .map(entry -> index.state().getVotes() - entry.getVotesBefore())
+                        .orElse(0L));
+        age("store.repair.backlog", tags, () -> oldest.get().map(FeedEntry::getAtMs));
+    }
+
+    private void age(String name, Tags tags, Supplier<Optional<Long>> sinceMs) {
+        gauge(
+                name + ".age.seconds",
+                tags,
+                () -> sinceMs.get()
+                        .map(since -> Math.max(0, clock.millis() - since) / 1000.0)
+                        .orElse(0.0));
+    }
+
+    private void gauge(String name, Tags tags, Supplier<Number> value) {
+        Gauge.builder(name, value).tags(tags).register(meters);
+    }
+}

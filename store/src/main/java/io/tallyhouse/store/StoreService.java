@@ -1,0 +1,53 @@
+package io.tallyhouse.store;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.transport.Transport;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+
+/** The object store on one node: a client always, and a holder of copies if the map places any here. */
+public final class StoreService implements AutoCloseable {
+    private final ObjectStore objects;
+    private final @Nullable Holder holder;
+
+    private StoreService(ObjectStore objects, @Nullable Holder holder) {
+        this.objects = objects;
+        this.holder = holder;
+    }
+
+    /** Returns without waiting for other nodes. Only a node that holds copies touches {@code directory}. */
+    public static StoreService start(
+            Path directory,
+            Transport transport,
+            Cluster cluster,
+            Settings settings,
+            InstantSource clock,
+            MeterRegistry meters) {
+        Coordinator coordinator = Coordinator.create(transport, new Placement(cluster.map()), settings, clock);
+        Holder holder = null;
+        if (coordinator.placement().nodes().contains(transport.self())) {
+            holder = new Holder(Disk.open(directory, coordinator, settings), coordinator, settings, meters);
+        }
+        return new StoreService(new ReplicatedStore(coordinator), holder);
+    }
+
+    public ObjectStore objects() {
+        return objects;
+    }
+
+    /** False while this node may have lost writes, and so takes no part in any decision. */
+    public boolean isCaughtUp() {
+        return holder == null || holder.isCaughtUp();
+    }
+
+    @Override
+    public void close() {
+        if (holder != null) {
+            holder.close();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.model.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The options of the object store. */
+public final class StoreSettings {
+    public static final Setting<Duration> REQUEST_TIMEOUT = Setting.millis(
+            "store.request-timeout-ms", 5_000, "How long a store call waits without progress for a majority of nodes");
+    public static final Setting<Long> RESERVED_BYTES =
+            Setting.bytes("store.reserved-bytes", 1L << 30, "Free disk space below which a node takes no new objects");
+    public static final Setting<Duration> MAINTENANCE_INTERVAL = Setting.millis(
+            "store.maintenance-interval-ms", 500, "The pause between rounds of repair, purging and compaction");
+    public static final Setting<Long> REPAIR_RATE = Setting.bytes(
+            "store.repair-bytes-per-second", 100L << 20, "How fast a node fetches missing or damaged copies");
+    public static final Setting<Long> SCRUB_RATE = Setting.bytes(
+            "store.scrub-bytes-per-second", 16L << 20, "How fast a node reads its copies to look for damage");
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.seconds(
+            "store.scrub-interval-seconds", 86_400, "The pause between the end of one scrub and the next");
+
+    public static final List<Setting<?>> ALL =
+            List.of(REQUEST_TIMEOUT, RESERVED_BYTES, MAINTENANCE_INTERVAL, REPAIR_RATE, SCRUB_RATE, SCRUB_INTERVAL);
+
+    private StoreSettings() {}
+}

@@ -1,0 +1,87 @@
+package io.tallyhouse.store;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.store.format.Payload;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Write;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+
+/** Reads a stream to its end, checksumming it, and stages it for a set of nodes. */
+final class Uploader {
+    /** Objects up to this size travel inside their proposal and go into a pack. */
+    static final int PACKED_BYTES = 256 << 10;
+
+    private final Peers peers;
+    private final InstantSource clock;
+
+    Uploader(Peers peers, InstantSource clock) {
+        this.peers = peers;
+        this.clock = clock;
+    }
+
+    Staged stage(String key, InputStream content, List<String> nodes) {
+        Hasher sha256 = Hashing.sha256().newHasher();
+        CRC32C crc32c = new CRC32C();
+        Supplier<byte[]> chunks = () -> {
+            byte[] chunk = readChunk(content);
+            sha256.putBytes(chunk);
+            crc32c.update(chunk);
+            return chunk;
+        };
+        byte[] first = chunks.get();
+        if (first.length <= PACKED_BYTES) {
+            Payload payload =
+                    Payload.newBuilder().setBlocks(Blocks.frame(key, 0, first)).build();
+            return new Staged(describe(first.length, crc32c, sha256), payload, Map.of());
+        }
+        Transfer transfer = new Transfer(peers, key, nodes);
+        try {
+            long size = transfer.send(first, chunks);
+            return new Staged(describe(size, crc32c, sha256), transfer.payload(), transfer.deliveries());
+        } catch (RuntimeException failure) {
+            discard(transfer.payload(), transfer.deliveries());
+            throw failure;
+        }
+    }
+
+    /** Frees what no vote has claimed. Best effort: a node drops an idle upload by itself. */
+    void discard(Staged staged) {
+        discard(staged.payload(), staged.deliveries());
+    }
+
+    private void discard(Payload payload, Map<String, CompletableFuture<Response>> deliveries) {
+        Request request =
+                Request.newBuilder().setDiscardUpload(payload.getUpload()).build();
+        deliveries.forEach((node, delivery) -> {
+            var _ = delivery.handle((_, _) -> node).thenCompose(_ -> peers.call(node, request));
+        });
+    }
+
+    private Write describe(long size, CRC32C crc32c, Hasher sha256) {
+        return Write.newBuilder()
+                .setSize(size)
+                .setWrittenAtMs(clock.millis())
+                .setCrc32C((int) crc32c.getValue())
+                .setSha256(ByteString.copyFrom(sha256.hash().asBytes()))
+                .build();
+    }
+
+    private static byte[] readChunk(InputStream content) {
+        try {
+            return content.readNBytes(Blocks.CHUNK_BYTES);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+}

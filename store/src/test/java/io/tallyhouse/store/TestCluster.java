@@ -1,0 +1,301 @@
+package io.tallyhouse.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.ClusterMap;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.transport.InProcessNetwork;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.awaitility.core.ThrowingRunnable;
+
+/** Store nodes {@code a}, {@code b}, ... with real directories on an in-process network, and a node with no disk. */
+final class TestCluster implements AutoCloseable {
+    static final String CLIENT = "client";
+
+    /** Sees each request before it leaves, and decides when it does: now, later or never. */
+    @FunctionalInterface
+    interface Interceptor {
+        CompletableFuture<?> release(String from, String to, Request request);
+    }
+
+    private record Running(StoreService service, MeterRegistry meters) {}
+
+    private static final CompletableFuture<?> AT_ONCE = CompletableFuture.completedFuture(null);
+
+    final InProcessNetwork network = new InProcessNetwork();
+    final List<String> holders;
+    final Map<String, String> settings = new ConcurrentHashMap<>(Map.of(
+            StoreSettings.MAINTENANCE_INTERVAL.key(), "20",
+            StoreSettings.RESERVED_BYTES.key(), "1"));
+    final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+
+    private final Path root;
+    private final ClusterMap map;
+    private final Map<String, Running> running = new ConcurrentHashMap<>();
+    private volatile Interceptor interceptor = (_, _, _) -> AT_ONCE;
+
+    TestCluster(Path root, int size) {
+        this.root = root;
+        holders = IntStream.range(0, size)
+                .mapToObj(node -> Character.toString('a' + node))
+                .toList();
+        List<List<String>> groups = IntStream.range(0, 4 * size)
+                .mapToObj(group -> IntStream.range(group, group + Math.min(3, size))
+                        .mapToObj(node -> holders.get(node % size))
+                        .toList())
+                .toList();
+        map = new ClusterMap(1, List.of(), Map.of(), groups);
+    }
+
+    static Cluster fixed(ClusterMap map) {
+        return new Cluster() {
+            @Override
+            public ClusterMap map() {
+                return map;
+            }
+
+            @Override
+            public void watch(Consumer<ClusterMap> listener) {
+                listener.accept(map);
+            }
+        };
+    }
+
+    TestCluster startAll() {
+        holders.forEach(this::start);
+        start(CLIENT);
+        holders.forEach(this::awaitCaughtUp);
+        return this;
+    }
+
+    void start(String node) {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        InstantSource clock = () -> Instant.now().plus(clockErrors.getOrDefault(node, Duration.ZERO));
+        Transport transport = new Intercepted(network.join(node));
+        StoreService service =
+                StoreService.start(directory(node), transport, fixed(map), new Settings(settings), clock, meters);
+        running.put(node, new Running(service, meters));
+    }
+
+    /** The process ends; the machine stays up. */
+    void stop(String node) {
+        network.leave(node);
+        Optional.ofNullable(running.remove(node))
+                .ifPresent(stopped -> stopped.service().close());
+    }
+
+    void restart(String node) {
+        stop(node);
+        start(node);
+    }
+
+    void powerOff(String node) throws IOException {
+        stop(node);
+        Files.deleteIfExists(DiskMark.fileFor(directory(node)));
+    }
+
+    /** Copies a stopped node's directory. */
+    Path backUp(String node) throws IOException {
+        Path backup = root.resolve(node + "-" + UUID.randomUUID());
+        try (Stream<Path> files = Files.walk(directory(node))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, backup.resolve(directory(node).relativize(file)));
+            }
+        }
+        return backup;
+    }
+
+    void wipe(String node) throws IOException {
+        MoreFiles.deleteRecursively(directory(node));
+    }
+
+    void restore(String node, Path backup) throws IOException {
+        wipe(node);
+        Files.move(backup, directory(node));
+    }
+
+    Path directory(String node) {
+        return root.resolve(node);
+    }
+
+    /** A node's packs and large files. */
+    List<Path> dataFiles(String node) throws IOException {
+        try (Stream<Path> files = Stream.concat(
+                Files.walk(directory(node).resolve("packs")),
+                Files.walk(directory(node).resolve("files")))) {
+            return files.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    long dataBytes(String node) throws IOException {
+        return dataFiles(node).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    ObjectStore via(String node) {
+        return service(node).objects();
+    }
+
+    StoreService service(String node) {
+        return runningNode(node).service();
+    }
+
+    /** The sum over a meter's tags. */
+    double metric(String node, String name) {
+        return runningNode(node).meters().get(name).meters().stream()
+                .mapToDouble(meter -> meter.measure().iterator().next().getValue())
+                .sum();
+    }
+
+    void intercept(Interceptor next) {
+        interceptor = next;
+    }
+
+    /** Fails the requests that {@code refused} picks, by their receiver, as if their connection had broken. */
+    void refuse(BiPredicate<String, Request> refused) {
+        intercept((_, to, request) -> refused.test(to, request)
+                ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("lost by the test"))
+                : AT_ONCE);
+    }
+
+    void heal() {
+        intercept((_, _, _) -> AT_ONCE);
+        network.heal();
+    }
+
+    void awaitCaughtUp(String node) {
+        eventually(() -> assertThat(service(node).isCaughtUp()).isTrue());
+    }
+
+    /** Waits until every node has every vote and every copy, and no tombstone is left. */
+    void awaitRepaired() {
+        eventually(() -> {
+            for (String name :
+                    List.of("store.recovering", "store.repair.backlog", "store.copies.wanted", "store.tombstones")) {
+                for (String node : holders) {
+                    assertThat(metric(node, name)).as("%s of %s", name, node).isZero();
+                }
+            }
+        });
+    }
+
+    StoredObject put(String node, String key, byte[] bytes) {
+        return via(node).put(key, new ByteArrayInputStream(bytes));
+    }
+
+    byte[] read(String node, StoredObject object) throws IOException {
+        try (InputStream content = via(node).read(object, 0, object.size())) {
+            return content.readAllBytes();
+        }
+    }
+
+    static byte[] bytes(long seed, int size) {
+        byte[] bytes = new byte[size];
+        new Random(seed).nextBytes(bytes);
+        return bytes;
+    }
+
+    static void eventually(ThrowingRunnable assertion) {
+        await().pollInterval(Duration.ofMillis(10))
+                .atMost(Duration.ofSeconds(60))
+                .ignoreExceptionsInstanceOf(UncheckedIOException.class)
+                .untilAsserted(assertion);
+    }
+
+    static void assertFails(Failure expected, String reason, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .hasMessageContaining(reason)
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(expected));
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop(CLIENT);
+        for (String node : holders) {
+            powerOff(node);
+        }
+    }
+
+    private Running runningNode(String node) {
+        return Optional.ofNullable(running.get(node)).orElseThrow(() -> Failure.UNAVAILABLE.because(node + " is down"));
+    }
+
+    private final class Intercepted implements Transport {
+        private final Transport real;
+
+        Intercepted(Transport real) {
+            this.real = real;
+        }
+
+        @Override
+        public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
+            return interceptor
+                    .release(self(), node, Formats.parse(Request.parser(), request))
+                    .thenCompose(_ -> real.call(node, service, request, timeout));
+        }
+
+        @Override
+        public String self() {
+            return real.self();
+        }
+
+        @Override
+        public void onMessage(Service service, BiConsumer<String, ByteString> handler) {
+            real.onMessage(service, handler);
+        }
+
+        @Override
+        public void onCall(Service service, CallHandler handler) {
+            real.onCall(service, handler);
+        }
+
+        @Override
+        public void send(String node, Service service, ByteString message) {
+            real.send(node, service, message);
+        }
+
+        @Override
+        public boolean isConnected(String node) {
+            return real.isConnected(node);
+        }
+    }
+}
