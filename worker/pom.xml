@@ -10,13 +10,25 @@
   </parent>
 
   <artifactId>tallyhouse-worker</artifactId>
-  <description>Collection and compaction</description>
+  <description>Collection, compaction and the audit</description>
 
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+      <version>1.6.23</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,145 @@
+package io.tallyhouse.worker;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Upkeep.Chore;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Goes round the shards, claiming as many tables as it has free slots for, and gives each one turn of one chore. */
+final class ChoreLoop implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChoreLoop.class);
+
+    /** Asking a shard that is down takes until a timeout, so it is left out for this many times as long. */
+    private static final int REST_FACTOR = 4;
+
+    /** One bounded turn of work on one table. */
+    interface Job {
+        /** Returns whether the table is due again at once. After a failure it is offered again when its lease ends. */
+        boolean run(TableId table);
+    }
+
+    record Plan(Chore chore, Job job, int slots, Duration lease, Thread.Builder threads) {}
+
+    private final Plan plan;
+    private final Catalog catalog;
+    private final Duration poll;
+    private final MeterRegistry metrics;
+    private final String name;
+    private final ExecutorService threads;
+    private final Semaphore freeSlots;
+    private final BlockingQueue<Integer> shardsToAsk = new LinkedBlockingQueue<>();
+    private final Map<Integer, Long> restUntilNanos = new HashMap<>();
+
+    private ChoreLoop(Plan plan, Catalog catalog, Duration poll, MeterRegistry metrics) {
+        this.plan = plan;
+        this.catalog = catalog;
+        this.poll = poll;
+        this.metrics = metrics;
+        this.name = plan.chore().name().toLowerCase(Locale.ROOT);
+        this.threads =
+                Executors.newCachedThreadPool(plan.threads().name(name + "-", 0).factory());
+        this.freeSlots = new Semaphore(plan.slots());
+    }
+
+    static ChoreLoop start(Plan plan, Catalog catalog, Duration poll, MeterRegistry metrics) {
+        ChoreLoop loop = new ChoreLoop(plan, catalog, poll, metrics);
+        loop.threads.execute(loop::dispatch);
+        return loop;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private void dispatch() {
+        try {
+            long nextRoundNanos = System.nanoTime();
+            while (!threads.isShutdown()) {
+                if (System.nanoTime() - nextRoundNanos >= 0) {
+                    catalog.shards().get().forEach(this::ask);
+                    nextRoundNanos = System.nanoTime() + poll.toNanos();
+                }
+                Integer shard = shardsToAsk.poll(nextRoundNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                if (shard != null) {
+                    serve(shard);
+                }
+            }
+        } catch (InterruptedException | RejectedExecutionException closed) {
+            LOG.debug("The {} loop has stopped", name);
+        }
+    }
+
+    private synchronized void ask(int shard) {
+        if (!shardsToAsk.contains(shard)) {
+            shardsToAsk.add(shard);
+        }
+    }
+
+    private void serve(int shard) throws InterruptedException {
+        freeSlots.acquire();
+        int room = 1 + freeSlots.drainPermits();
+        List<TableId> tables = claim(shard, room);
+        freeSlots.release(room - tables.size());
+        tables.forEach(table -> threads.execute(() -> run(table)));
+        if (tables.size() == room) {
+            ask(shard);
+        }
+    }
+
+    private List<TableId> claim(int shard, int limit) {
+        long startNanos = System.nanoTime();
+        if (startNanos - restUntilNanos.getOrDefault(shard, startNanos) < 0) {
+            return List.of();
+        }
+        try {
+            return catalog.upkeep().claim(shard, plan.chore(), limit, plan.lease());
+        } catch (RuntimeException problem) {
+            long nowNanos = System.nanoTime();
+            restUntilNanos.put(shard, nowNanos + poll.toNanos() + REST_FACTOR * (nowNanos - startNanos));
+            metrics.counter("tallyhouse.maintenance.failed.claims", "chore", name)
+                    .increment();
+            LOG.debug("Cannot claim {} work in shard {}", name, shard, problem);
+            return List.of();
+        }
+    }
+
+    private void run(TableId table) {
+        Timer.Sample started = Timer.start(metrics);
+        String outcome = "failed";
+        try {
+            if (plan.job().run(table)) {
+                ask(table.shard());
+            }
+            outcome = "done";
+        } catch (RequestException problem) {
+            if (problem.failure() == Failure.NO_SUCH_TABLE) {
+                outcome = "done";
+            } else {
+                LOG.warn("Cannot {} table {} now: {}", name, table, problem.getMessage());
+            }
+        } catch (RuntimeException problem) {
+            LOG.error("Cannot {} table {}", name, table, problem);
+        } finally {
+            started.stop(metrics.timer("tallyhouse.maintenance.turns", "chore", name, "outcome", outcome));
+            freeSlots.release();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.tallyhouse.worker;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Upkeep.Chore;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.collection.Collector;
+import io.tallyhouse.worker.collection.Sweeper;
+import io.tallyhouse.worker.compaction.Compactor;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+
+/** Runs collection, sweeps and compaction in the background. Workers share the work through the catalog alone. */
+public final class Maintenance implements AutoCloseable {
+    private static final int TABLES_COLLECTED_AT_ONCE = 64;
+    private static final int TABLES_SWEPT_AT_ONCE = 16;
+
+    /** A sweep lists a whole table, which can take minutes. */
+    private static final int LEASES_PER_SWEEP = 5;
+
+    private final List<ChoreLoop> loops;
+
+    private Maintenance(List<ChoreLoop> loops) {
+        this.loops = loops;
+    }
+
+    public static Maintenance start(Catalog catalog, ObjectStore store, Settings settings, MeterRegistry metrics) {
+        Duration poll = settings.get(WorkerSettings.POLL);
+        Duration lease = settings.get(WorkerSettings.LEASE);
+        RateLimiter deletes = RateLimiter.create(settings.get(WorkerSettings.COLLECTION_RATE));
+        Collector collector = new Collector(catalog.upkeep(), store, deletes::acquire, metrics);
+        Sweeper sweeper = new Sweeper(catalog.upkeep(), store, deletes::acquire, metrics);
+        Compactor compactor = new Compactor(catalog, store, InstantSource.system(), settings, metrics);
+
+        ChoreLoop.Plan collection = new ChoreLoop.Plan(
+                Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, lease, Thread.ofVirtual());
+        ChoreLoop.Plan sweeps = new ChoreLoop.Plan(
+                Chore.SWEEP,
+                table -> {
+                    sweeper.sweep(table);
+                    return false;
+                },
+                TABLES_SWEPT_AT_ONCE,
+                lease.multipliedBy(LEASES_PER_SWEEP),
+                Thread.ofVirtual());
+        // Virtual threads are not pre-empted, so a long merge on one would hold up the commits queued behind it.
+        ChoreLoop.Plan compaction = new ChoreLoop.Plan(
+                Chore.COMPACT,
+                compactor::compact,
+                settings.get(WorkerSettings.COMPACTION_THREADS),
+                lease,
+                Thread.ofPlatform().daemon());
+        return new Maintenance(List.of(
+                ChoreLoop.start(collection, catalog, poll, metrics),
+                ChoreLoop.start(sweeps, catalog, poll, metrics),
+                ChoreLoop.start(compaction, catalog, poll, metrics)));
+    }
+
+    /** Abandons the work in hand, which is as safe as a crash. */
+    @Override
+    public void close() {
+        loops.forEach(ChoreLoop::close);
+    }
+}

@@ -1,0 +1,28 @@
+package io.tallyhouse.worker;
+
+import io.tallyhouse.model.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The options of collection and compaction. */
+public final class WorkerSettings {
+    public static final Setting<Duration> POLL =
+            Setting.millis("maintenance.poll-ms", 1000, "How often an idle worker asks each shard for due work");
+    public static final Setting<Duration> LEASE = Setting.seconds(
+            "maintenance.lease-seconds", 60, "How long failed or interrupted work waits before it is offered again");
+    public static final Setting<Integer> COLLECTION_RATE =
+            Setting.count("collection.objects-per-second", 30_000, "The most objects that one worker deletes a second");
+    public static final Setting<Integer> COMPACTION_THREADS = Setting.count(
+            "compaction.threads",
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 8),
+            "How many tables one worker compacts at once, on a core each");
+    public static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
+            "compaction.target-file-bytes", 128L << 20, "The size to merge towards; a file of half of it is full");
+    public static final Setting<Duration> QUIET = Setting.seconds(
+            "compaction.quiet-seconds", 900, "How long a partition goes unwritten before its leftovers are merged");
+
+    public static final List<Setting<?>> ALL =
+            List.of(POLL, LEASE, COLLECTION_RATE, COMPACTION_THREADS, TARGET_FILE_BYTES, QUIET);
+
+    private WorkerSettings() {}
+}

@@ -1,0 +1,100 @@
+package io.tallyhouse.worker.compaction;
+
+import com.google.common.collect.Comparators;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.WorkerSettings;
+import io.tallyhouse.worker.compaction.PartitionCompaction.Outcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Gives a table one turn of compaction. Its only lasting state is {@code Head.compacted_through}, which it keeps below
+ * the last change of every partition that it must come back to.
+ */
+public final class Compactor {
+    private static final String ENABLED_PROPERTY = "compaction.enabled";
+    private static final long TARGET_ROWS = 50_000_000;
+
+    /** No new merge is begun after this, so that other tables get their turns. */
+    private static final Duration TURN = Duration.ofSeconds(5);
+
+    private static final Duration AFTER_CONFLICT = Duration.ofSeconds(2);
+
+    private record Progress(long throughSnapshot, Outcome outcome) {}
+
+    private final Job.Context context;
+    private final Catalog catalog;
+    private final Tiers tiers;
+    private final Duration quietAfter;
+
+    public Compactor(
+            Catalog catalog, ObjectStore store, InstantSource clock, Settings settings, MeterRegistry metrics) {
+        this.context = new Job.Context(catalog, store, clock, new Rejects(clock, metrics), metrics);
+        this.catalog = catalog;
+        this.tiers = new Tiers(settings.get(WorkerSettings.TARGET_FILE_BYTES), TARGET_ROWS);
+        this.quietAfter = settings.get(WorkerSettings.QUIET);
+    }
+
+    /** Returns whether the table is due again at once. */
+    public boolean compact(TableId table) {
+        Progress progress = turn(table, catalog.tables().head(TableRef.byId(table)));
+        Optional<Duration> again = switch (progress.outcome()) {
+            case SETTLED -> Optional.empty();
+            case UNSETTLED -> Optional.of(quietAfter);
+            case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
+            case UNFINISHED -> Optional.of(Duration.ZERO);
+        };
+        catalog.upkeep().finishCompaction(table, progress.throughSnapshot(), again);
+        return progress.outcome() == Outcome.UNFINISHED;
+    }
+
+    private Progress turn(TableId table, Head head) {
+        if (head.getState() != TableState.LIVE) {
+            return new Progress(
+                    head.getCompactedThrough(),
+                    head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED);
+        }
+        TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
+        if (layout.definition().getPropertiesOrDefault(ENABLED_PROPERTY, "").equalsIgnoreCase("false")) {
+            return new Progress(head.getCompactedThrough(), Outcome.SETTLED);
+        }
+        TouchedPartitions touched = TouchedPartitions.read(catalog.tables(), table, head);
+        boolean behind = touched.throughSnapshot() < head.getSnapshotId();
+        if (touched.lastChange().isEmpty()) {
+            return new Progress(touched.throughSnapshot(), Outcome.SETTLED);
+        }
+        try (Job job = new Job(context, table, layout)) {
+            return job.layoutMatchesSnapshot()
+                    ? compact(job, touched, behind)
+                    : new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN);
+        }
+    }
+
+    private Progress compact(Job job, TouchedPartitions touched, boolean behind) {
+        long through = touched.throughSnapshot();
+        Outcome overall = behind ? Outcome.UNFINISHED : Outcome.SETTLED;
+        Instant turnEnds = context.clock().instant().plus(TURN);
+        PartitionCompaction compaction = new PartitionCompaction(job, tiers, quietAfter, turnEnds);
+        for (Map.Entry<PartitionId, Long> partition : touched.lastChange().entrySet()) {
+            Outcome outcome = compaction.run(partition.getKey());
+            overall = Comparators.max(overall, outcome);
+            // With more changes waiting, holding back for a quiet spell would keep them out of sight.
+            if (outcome != Outcome.SETTLED && !(behind && outcome == Outcome.UNSETTLED)) {
+                through = Math.min(through, partition.getValue() - 1);
+            }
+        }
+        return new Progress(through, overall);
+    }
+}

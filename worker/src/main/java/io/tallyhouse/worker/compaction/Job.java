@@ -1,0 +1,145 @@
+package io.tallyhouse.worker.compaction;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.PinnedHead;
+import io.tallyhouse.worker.parquet.RowFile;
+import io.tallyhouse.worker.parquet.RowReader;
+import io.tallyhouse.worker.parquet.UnreadableFileException;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One pinned snapshot of a table, and the means to read and write its files. */
+final class Job implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+    /** What outlives a job. */
+    record Context(Catalog catalog, ObjectStore store, InstantSource clock, Rejects rejects, MeterRegistry metrics) {}
+
+    private final Context context;
+    private final TableId table;
+    private final TableLayout layout;
+    private final PinnedHead pin;
+    private final RowReader reader;
+    private final Set<Long> unreadableWriteIds = new HashSet<>();
+    private boolean writing;
+
+    Job(Context context, TableId table, TableLayout layout) {
+        this.context = context;
+        this.table = table;
+        this.layout = layout;
+        this.pin = new PinnedHead(context.catalog().pins(), context.clock(), table);
+        this.reader = new RowReader(context.store(), table, layout, this::keepAlive);
+    }
+
+    Context context() {
+        return context;
+    }
+
+    Catalog catalog() {
+        return context.catalog();
+    }
+
+    TableId table() {
+        return table;
+    }
+
+    TableLayout layout() {
+        return layout;
+    }
+
+    long snapshotId() {
+        return pin.snapshot().getId();
+    }
+
+    /**
+     * Whether the layout is the pinned snapshot's own. An older one would lose a new column's values, and a newer one
+     * might lack a column that an equality delete since the snapshot matches on.
+     */
+    boolean layoutMatchesSnapshot() {
+        return catalog().tables().head(TableRef.byId(table)).getDefinitionVersion()
+                == layout.definition().getVersion();
+    }
+
+    /** Another job on the same table, at its present head. */
+    Job atHead() {
+        return new Job(context, table, layout);
+    }
+
+    void keepAlive() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw Failure.UNAVAILABLE.because("the worker is stopping");
+        }
+        if (pin.renewIfDue() && writing) {
+            allowWrites();
+        }
+    }
+
+    void beginWriting() {
+        if (!writing) {
+            allowWrites();
+            writing = true;
+        }
+    }
+
+    boolean hasWritten() {
+        return writing;
+    }
+
+    Iterable<RowFile> open(List<FileEntry> files) {
+        return reader.open(files);
+    }
+
+    /** Runs a step that reads one file. Returns false, and remembers it, if the file is to blame for a failure. */
+    boolean tryReading(Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (UnreadableFileException problem) {
+            FileEntry file = problem.file();
+            if (unreadableWriteIds.isEmpty()) {
+                LOG.warn("Table {} keeps {} as it is: {}", table, file.getPath(), problem.getMessage());
+            }
+            unreadableWriteIds.add(file.getWriteId());
+            context.rejects().add(table, layout.definition(), file);
+            return false;
+        }
+    }
+
+    boolean isUnreadable(FileEntry file) {
+        if (context.rejects().contains(table, layout.definition(), file)) {
+            // The answer must not change back within a job, whatever the cache evicts.
+            unreadableWriteIds.add(file.getWriteId());
+        }
+        return unreadableWriteIds.contains(file.getWriteId());
+    }
+
+    /** The data files that are readable, and so are all the deletes that apply to them, as far as is known. */
+    List<FileEntry> rewritable(List<FileEntry> data, List<FileEntry> deletes) {
+        List<FileEntry> unreadable = deletes.stream().filter(this::isUnreadable).toList();
+        return data.stream()
+                .filter(file -> !isUnreadable(file))
+                .filter(file -> unreadable.stream().noneMatch(delete -> PartitionFiles.applies(delete, file)))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+        pin.close();
+    }
+
+    private void allowWrites() {
+        catalog().commits().allowWrites(TableRef.byId(table), pin.lease());
+    }
+}

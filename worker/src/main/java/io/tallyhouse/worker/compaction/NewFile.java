@@ -1,0 +1,132 @@
+package io.tallyhouse.worker.compaction;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Ints;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.TableFileIO;
+import io.tallyhouse.worker.parquet.RowWriter;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.io.DeleteSchemaUtil;
+import org.apache.iceberg.io.FileAppender;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A file that compaction writes into a partition, and its entry. The entry carries the write id, to discard it by. */
+final class NewFile {
+    private final Job job;
+    private final PartitionId partition;
+    private final StoreOutputFile file;
+    private final RowWriter writer;
+    private long rows;
+
+    private NewFile(Job job, PartitionId partition, Schema schema, MetricsConfig statistics) {
+        job.beginWriting();
+        this.job = job;
+        this.partition = partition;
+        this.file = new TableFileIO(job.context().store(), job.table())
+                .newOutputFile(TablePaths.uri(job.table(), "data/compacted-" + UUID.randomUUID() + ".parquet"));
+        this.writer = new RowWriter(file, schema, statistics);
+    }
+
+    /** For rows of the table's columns, or of some of them. */
+    static NewFile of(Job job, PartitionId partition, Schema schema) {
+        Map<String, String> properties = new HashMap<>(job.layout().definition().getPropertiesMap());
+        // Iceberg would otherwise choose 100 columns of its own, and not those that the catalog keeps.
+        properties.putIfAbsent(
+                TableProperties.DEFAULT_WRITE_METRICS_MODE, TableProperties.DEFAULT_WRITE_METRICS_MODE_DEFAULT);
+        return new NewFile(job, partition, schema, MetricsConfig.from(properties, schema, SortOrder.unsorted()));
+    }
+
+    static FileEntry positionDeletes(Job job, FileEntry data, RoaringBitmap positions) {
+        Schema schema = DeleteSchemaUtil.pathPosSchema();
+        NewFile deletes = new NewFile(job, PartitionFiles.partitionOf(data), schema, MetricsConfig.forPositionDelete());
+        String uri = TablePaths.uri(job.table(), data.getPath());
+        GenericRecord row = GenericRecord.create(schema);
+        row.set(0, ByteBuffer.wrap(uri.getBytes(UTF_8)));
+        positions.stream().forEach(position -> {
+            row.set(1, (long) position);
+            deletes.add(row);
+        });
+        return deletes.entry(
+                deletes.finishDeletes()
+                        .ofPositionDeletes()
+                        .withReferencedDataFile(uri)
+                        .build(),
+                0);
+    }
+
+    void add(StructLike row) {
+        writer.add(row);
+        rows++;
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    FileEntry finishData(long sequenceNumber) {
+        FileAppender<?> written = writer.finish();
+        return entry(
+                DataFiles.builder(spec())
+                        .withPath(file.location())
+                        .withPartition(partitionValues())
+                        .withFileSizeInBytes(written.length())
+                        .withMetrics(written.metrics())
+                        .withSplitOffsets(written.splitOffsets())
+                        .build(),
+                sequenceNumber);
+    }
+
+    FileEntry finishEqualityDeletes(List<Integer> equalityIds, long sequenceNumber) {
+        return entry(
+                finishDeletes().ofEqualityDeletes(Ints.toArray(equalityIds)).build(), sequenceNumber);
+    }
+
+    private FileMetadata.Builder finishDeletes() {
+        FileAppender<?> written = writer.finish();
+        return FileMetadata.deleteFileBuilder(spec())
+                .withPath(file.location())
+                .withPartition(partitionValues())
+                .withFileSizeInBytes(written.length())
+                .withMetrics(written.metrics());
+    }
+
+    private FileEntry entry(ContentFile<?> written, long sequenceNumber) {
+        checkState(written.recordCount() == rows, "wrote %s rows of %s", written.recordCount(), rows);
+        return FileEntries.of(job.table(), job.layout(), written).toBuilder()
+                // As they were: a value whose source column has been dropped does not survive decoding.
+                .setPartition(partition.getPartition())
+                .setDataSequenceNumber(sequenceNumber)
+                .setWriteId(file.object().writeId())
+                .build();
+    }
+
+    private PartitionSpec spec() {
+        return job.layout().spec(partition.getSpecId());
+    }
+
+    private PartitionData partitionValues() {
+        return Partitions.decode(spec(), partition.getPartition());
+    }
+}

@@ -1,0 +1,121 @@
+package io.tallyhouse.worker.compaction;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Does what is due in one partition: merges of data files, then the delete files that are left. */
+final class PartitionCompaction {
+    /** From the least urgent to the most. */
+    enum Outcome {
+        /** Nothing more to do until files arrive. */
+        SETTLED,
+        /** Look again once it may have gone quiet. */
+        UNSETTLED,
+        /** Another commit got in the way. */
+        OVERTAKEN,
+        /** The turn ended first. */
+        UNFINISHED
+    }
+
+    private final Job job;
+    private final Tiers tiers;
+    private final Duration quietAfter;
+    private final Instant turnEnds;
+
+    PartitionCompaction(Job job, Tiers tiers, Duration quietAfter, Instant turnEnds) {
+        this.job = job;
+        this.tiers = tiers;
+        this.quietAfter = quietAfter;
+        this.turnEnds = turnEnds;
+    }
+
+    Outcome run(PartitionId id) {
+        if (isTurnOver()) {
+            return Outcome.UNFINISHED;
+        }
+        PartitionFiles files = PartitionFiles.list(job, id, job.snapshotId(), tiers);
+        MergePlan plan = new MergePlan(files, job.rewritable(files.data(), files.deletes()), tiers);
+        if (plan.merges(true).isEmpty() && !isTidyingDue(job, files, true)) {
+            return Outcome.SETTLED;
+        }
+        boolean quiet = isQuiet(files);
+        List<List<FileEntry>> merges = plan.merges(quiet);
+        if (merges.isEmpty()) {
+            return tidyDeletes(job, files, quiet);
+        }
+        Outcome outcome = merge(files, merges);
+        if (files.deletes().isEmpty()) {
+            return outcome;
+        }
+        try (Job after = job.atHead()) {
+            Outcome tidied = tidyDeletes(after, PartitionFiles.list(after, id, after.snapshotId(), tiers), quiet);
+            return Comparators.max(outcome, tidied);
+        }
+    }
+
+    private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges) {
+        Outcome outcome = files.whole() ? Outcome.UNSETTLED : Outcome.UNFINISHED;
+        for (List<FileEntry> inputs : merges) {
+            if (isTurnOver()) {
+                return Outcome.UNFINISHED;
+            }
+            Optional<Merge> merge = Merge.write(job, inputs, files.deletes());
+            if (merge.isPresent() && !new MergeCommit(job, merge.get()).land()) {
+                outcome = Comparators.max(outcome, Outcome.OVERTAKEN);
+            }
+        }
+        return outcome;
+    }
+
+    /** A turn that has only looked goes on, or the next one would look at the same partitions and stop there too. */
+    private boolean isTurnOver() {
+        return job.hasWritten() && job.context().clock().instant().isAfter(turnEnds);
+    }
+
+    private static boolean isTidyingDue(Job job, PartitionFiles files, boolean quiet) {
+        return files.whole()
+                && !files.deletes().isEmpty()
+                && (new PositionDeleteTidier(job, files).isDue(quiet)
+                        || new EqualityDeleteTidier(job, files).isDue(quiet));
+    }
+
+    private static Outcome tidyDeletes(Job job, PartitionFiles files, boolean quiet) {
+        Outcome outcome = quiet ? Outcome.SETTLED : Outcome.UNSETTLED;
+        if (!files.whole() || files.deletes().isEmpty()) {
+            return outcome;
+        }
+        outcome = Comparators.max(outcome, commit(job, new PositionDeleteTidier(job, files).write(quiet)));
+        EqualityDeleteTidier equalities = new EqualityDeleteTidier(job, files);
+        return equalities.isDue(quiet) ? Comparators.max(outcome, commit(job, equalities.write(quiet))) : outcome;
+    }
+
+    private static Outcome commit(Job job, Replacement replacement) {
+        if (replacement.remove().isEmpty()) {
+            return Outcome.SETTLED;
+        }
+        if (replacement.commit(job)) {
+            return Outcome.UNSETTLED;
+        }
+        Replacement.discard(job, replacement.add());
+        return Outcome.OVERTAKEN;
+    }
+
+    /** By the store's time for the newest file, since the snapshot that added it may have expired. */
+    private boolean isQuiet(PartitionFiles files) {
+        long newestMs = Streams.concat(files.data().stream(), files.deletes().stream())
+                .max(Comparator.comparingLong(FileEntry::getAddedSnapshot))
+                .flatMap(file -> job.context().store().stat(TablePaths.key(job.table(), file.getPath())))
+                .map(StoredObject::writtenAtMs)
+                .orElse(0L);
+        return job.context().clock().millis() - newestMs >= quietAfter.toMillis();
+    }
+}

@@ -1,0 +1,60 @@
+package io.tallyhouse.worker.parquet;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Opens one table's Parquet files, for one job on one thread. */
+public final class RowReader implements AutoCloseable {
+    private static final int FILES_AT_ONCE = 32;
+
+    private final ObjectStore store;
+    private final TableId table;
+    private final PageCodecs codecs = new PageCodecs();
+    private final Decoders decoders;
+    private final Runnable keepAlive;
+
+    /** @param keepAlive is called every few milliseconds of reading */
+    public RowReader(ObjectStore store, TableId table, TableLayout layout, Runnable keepAlive) {
+        this.store = store;
+        this.table = table;
+        this.decoders = new Decoders(layout);
+        this.keepAlive = keepAlive;
+    }
+
+    /** In order. Several are fetched at once, as a tiny file costs mostly round trips. */
+    public Iterable<RowFile> open(List<FileEntry> files) {
+        return Iterables.concat(Lists.transform(Lists.partition(files, FILES_AT_ONCE), this::fetch));
+    }
+
+    private List<RowFile> fetch(List<FileEntry> files) {
+        List<Optional<StoredObject>> objects = store.statAll(files.stream()
+                .map(file -> TablePaths.key(table, file.getPath()))
+                .toList());
+        return IntStream.range(0, files.size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, index -> open(files.get(index), objects.get(index))))
+                .toList();
+    }
+
+    private RowFile open(FileEntry file, Optional<StoredObject> found) {
+        StoredObject object = found.filter(stored -> stored.writeId() == file.getWriteId())
+                .orElseThrow(() -> Failure.NOT_FOUND.because("the store does not have " + file.getPath()));
+        return new RowFile(file, StoreInput.open(store, object), codecs, decoders, keepAlive);
+    }
+
+    @Override
+    public void close() {
+        codecs.close();
+    }
+}

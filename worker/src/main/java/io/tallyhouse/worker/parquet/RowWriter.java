@@ -1,0 +1,63 @@
+package io.tallyhouse.worker.parquet;
+
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.parquet.InternalWriter;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.parquet.Parquet;
+
+/** Writes rows as a {@link RowFile} gives them, with field ids and statistics. One that is never finished stores nothing. */
+public final class RowWriter {
+    /** Ours and not the table's, since they bound a worker's memory. */
+    private static final Map<String, String> PROPERTIES = Map.of(
+            TableProperties.PARQUET_COMPRESSION, "zstd",
+            TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(32 << 20),
+            TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "10",
+            TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "1000");
+
+    private final OutputFile file;
+    private final FileAppender<StructLike> appender;
+
+    public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics) {
+        this.file = file;
+        try {
+            this.appender = Parquet.write(file)
+                    .schema(schema)
+                    .setAll(PROPERTIES)
+                    .metricsConfig(statistics)
+                    .createWriterFunc((_, columns) -> InternalWriter.createWriter(schema, RawStrings.in(columns)))
+                    .build();
+        } catch (IOException problem) {
+            throw unavailable(problem);
+        }
+    }
+
+    public void add(StructLike row) {
+        try {
+            appender.add(row);
+        } catch (UncheckedIOException problem) {
+            throw unavailable(problem);
+        }
+    }
+
+    /** Stores the file, unless it has no rows. Returns it for its length and statistics. */
+    public FileAppender<?> finish() {
+        try {
+            appender.close();
+            return appender;
+        } catch (IOException | UncheckedIOException problem) {
+            throw unavailable(problem);
+        }
+    }
+
+    private RuntimeException unavailable(Exception problem) {
+        return Failure.UNAVAILABLE.because("cannot write " + file.location() + ": " + problem.getMessage(), problem);
+    }
+}
