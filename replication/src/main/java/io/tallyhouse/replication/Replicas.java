@@ -15,7 +15,9 @@ public interface Replicas {
 
     /**
      * Starts this node's replica, from its disk if it has one. With no rows on disk it founds the group only if the
-     * other {@code members} confirm that it has no history; otherwise it joins as a learner and catches up first.
+     * other {@code members} confirm that it has no history; otherwise it copies the rows, and joins as a learner:
+     * by itself if it replaces this node's lost disk, or else through {@link #changeMembers}. The first of {@code
+     * members} is the preferred leader when the replicas start together.
      */
     void host(int group, List<String> members, StateMachine machine);
 
@@ -33,4 +35,10 @@ public interface Replicas {
 
     /** Empty if no leader answers. */
     CompletableFuture<Optional<Status>> status(int group);
+
+    /**
+     * Lets this node's replica vote without hearing from the voters that are gone. It is an operator's word that this
+     * disk is no old copy; if it is, acknowledged commands can be lost.
+     */
+    CompletableFuture<Void> vouch(int group);
 }

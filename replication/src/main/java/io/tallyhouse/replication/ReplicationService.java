@@ -2,21 +2,83 @@ package io.tallyhouse.replication;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.platform.SystemPlatform;
+import io.tallyhouse.replication.replica.LocalReplicas;
+import io.tallyhouse.replication.route.ReplicaControl;
+import io.tallyhouse.replication.route.Router;
 import io.tallyhouse.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** One node's replicas and its way to every group's leader. */
-public interface ReplicationService extends AutoCloseable {
-    /** Opens the shared log under {@code directory}. No replica runs until it is {@linkplain Replicas#host hosted}. */
-    @SuppressWarnings("DoNotCallSuggester")
-    static ReplicationService start(Path directory, Transport transport, Settings settings, MeterRegistry metrics) {
-        throw new UnsupportedOperationException("replication is not built yet");
+/** One node's replicas, and its way to every group's leader. */
+public final class ReplicationService implements AutoCloseable {
+    private static final Duration RESIGN_WITHIN = Duration.ofSeconds(2);
+
+    private final Platform platform;
+    private final LocalReplicas local;
+    private final Router router;
+    private final ReplicaControl control;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private ReplicationService(LocalReplicas local, Transport transport, Platform platform) {
+        this.platform = platform;
+        this.local = local;
+        this.router = new Router(local, transport, platform);
+        this.control = new ReplicaControl(local, router, transport, platform);
     }
 
-    Groups groups();
+    /** Opens the shared log under {@code directory}. No replica runs until it is {@linkplain Replicas#host hosted}. */
+    public static ReplicationService start(
+            Path directory, Transport transport, Settings settings, MeterRegistry metrics) {
+        return start(directory, transport, settings, metrics, new SystemPlatform(settings, InstantSource.system()));
+    }
 
-    Replicas replicas();
+    /** Runs on the given threads and clocks, which it closes when it is closed. */
+    public static ReplicationService start(
+            Path directory, Transport transport, Settings settings, MeterRegistry metrics, Platform platform) {
+        try {
+            ReplicationService service = new ReplicationService(
+                    new LocalReplicas(directory, transport, settings, platform, metrics), transport, platform);
+            service.local.start();
+            service.router.start();
+            return service;
+        } catch (IOException problem) {
+            platform.close();
+            throw new UncheckedIOException("cannot open " + directory + ": " + problem.getMessage(), problem);
+        }
+    }
 
+    public Groups groups() {
+        return router;
+    }
+
+    public Replicas replicas() {
+        return control;
+    }
+
+    /** Hands over leadership and flushes the rows. Close the transport afterwards. */
     @Override
-    void close();
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        control.close();
+        local.resign()
+                .completeOnTimeout(null, RESIGN_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        router.close();
+        local.stop().join();
+        platform.close();
+        try {
+            local.close();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
 }

@@ -1,0 +1,166 @@
+package io.tallyhouse.replication.log;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.ReplicationSettings;
+import io.tallyhouse.replication.platform.DamagedException;
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.wire.LogRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The write-ahead log of all of a node's groups. */
+public final class SharedLog implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+    private static final int MAX_SEGMENT_BYTES = 32 << 20;
+
+    private final Map<Integer, GroupLog> groups = new ConcurrentHashMap<>();
+    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    private final Platform platform;
+    private final Segments segments;
+    private final DiskMark mark;
+    private final LogWriter writer;
+    private final Timer syncTimes;
+    private final long logId;
+    private final long runId;
+    private final long retainedBytes;
+    private final long heldBytes;
+    private volatile boolean runRecorded;
+
+    /** A damaged log is set aside, and its groups start again from their rows, as new members. */
+    public static SharedLog open(Path directory, Settings settings, Platform platform, MeterRegistry metrics)
+            throws IOException {
+        try {
+            return new SharedLog(directory, settings, platform, metrics);
+        } catch (DamagedException damage) {
+            LOG.error("Setting the damaged log {} aside; its replicas will rejoin their groups", directory, damage);
+            Disk.setAside(directory);
+            return new SharedLog(directory, settings, platform, metrics);
+        }
+    }
+
+    private SharedLog(Path directory, Settings settings, Platform platform, MeterRegistry metrics) throws IOException {
+        this.platform = platform;
+        retainedBytes = settings.get(ReplicationSettings.LOG_RETAINED_BYTES);
+        heldBytes = settings.get(ReplicationSettings.LOG_HELD_BYTES);
+        syncTimes = metrics.timer("replication.log.sync");
+        runId = platform.randomLong() >>> 2;
+        Disk.createDirectories(directory);
+        logId = LogIdentity.readOrCreate(directory, platform::randomLong);
+        segments = new Segments(directory, Math.clamp(retainedBytes / 8, 4096, MAX_SEGMENT_BYTES));
+
+        Map<Integer, GroupRecords> found = new TreeMap<>();
+        AtomicLong lastRunId = new AtomicLong();
+        long end;
+        try {
+            end = LogScan.scan(segments, logId, (record, position) -> {
+                if (record.hasRunId()) {
+                    lastRunId.set(record.getRunId());
+                } else {
+                    found.computeIfAbsent(record.getGroup(), _ -> new GroupRecords())
+                            .accept(record, position);
+                }
+            });
+        } catch (DamagedException damage) {
+            segments.close();
+            throw damage;
+        }
+        mark = new DiskMark(directory);
+        writer = new LogWriter(end, this::store, platform.logWriter(), failure::complete);
+        found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
+        // The mark is the run's random id plus the synced position. It must be from this log's last run, because a copy
+        // that was written to separately can be longer and still lack records.
+        beginRun(mark.proves(lastRunId.get() + end) && !mark.proves(lastRunId.get()));
+        metrics.gauge("replication.log.bytes", this, SharedLog::sizeBytes);
+    }
+
+    public GroupLog group(int group) {
+        return groups.computeIfAbsent(group, _ -> groupLog(group, new GroupRecords()));
+    }
+
+    /** Completes if a write or sync fails, after which nothing more becomes durable. */
+    public CompletableFuture<IOException> failure() {
+        return failure;
+    }
+
+    public long sizeBytes() {
+        return writer.syncedEnd() - segments.start();
+    }
+
+    /** Whether the group should flush its rows, to let the log go and to keep the next start short. */
+    public boolean awaitsFlush(int group) {
+        return group(group).unflushedPosition() < writer.syncedEnd() - retainedBytes / 2;
+    }
+
+    /** Drops the segments that nobody needs, and readies the next one. Call it from one thread at a time. */
+    public void tidy() throws IOException {
+        long end = writer.syncedEnd();
+        long keepFrom = end - retainedBytes;
+        for (GroupLog group : groups.values()) {
+            if (group.unflushedPosition() < end - 2 * retainedBytes) {
+                group.relocate();
+            }
+            keepFrom = Math.min(keepFrom, group.unflushedPosition());
+            keepFrom = Math.min(keepFrom, Math.max(group.heldPosition(), end - heldBytes));
+        }
+        long start = segments.startOf(keepFrom);
+        if (start > segments.start()) {
+            groups.values().forEach(group -> group.dropBefore(start));
+            recordRun();
+            segments.dropBefore(start);
+        }
+        segments.prepareSpare();
+    }
+
+    @Override
+    public void close() throws IOException {
+        writer.sync();
+        segments.close();
+        mark.close();
+    }
+
+    /** The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. */
+    private void beginRun(boolean provenCurrent) throws IOException {
+        for (GroupLog group : groups.values()) {
+            if (!provenCurrent && group.state().getIncarnation() != 0) {
+                group.update(state -> state.setRecovering(true));
+            }
+        }
+        recordRun();
+        mark.moveTo(runId + writer.syncedEnd());
+        runRecorded = true;
+    }
+
+    private void recordRun() throws IOException {
+        writer.append(List.of(LogRecord.newBuilder().setRunId(runId).build()));
+        if (!writer.sync()) {
+            throw new IOException("the shared log has failed", failure.getNow(null));
+        }
+    }
+
+    private void store(long position, Frame frame) throws IOException {
+        long startNanos = platform.nanoTime();
+        segments.writeAndSync(position, frame.seal(position, logId));
+        if (runRecorded) {
+            mark.moveTo(runId + position + frame.size());
+        }
+        syncTimes.record(platform.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private GroupLog groupLog(int group, GroupRecords records) {
+        return new GroupLog(group, records, writer, segments, platform::nanoTime);
+    }
+}

@@ -1,0 +1,27 @@
+package io.tallyhouse.replication.platform;
+
+import java.util.concurrent.Executor;
+
+/** Every thread, clock and source of chance that replication uses, so that a simulation can supply its own. */
+public interface Platform extends AutoCloseable {
+    /** The same loop on every call for one group. */
+    Loop loop(int group);
+
+    /** Writes and syncs the shared log. */
+    Executor logWriter();
+
+    /** For slow disk work: opening, flushing and copying rows, and reading old entries. */
+    Executor disk();
+
+    Executor queries();
+
+    long nanoTime();
+
+    long wallTimeMs();
+
+    long randomLong();
+
+    /** Waits for running tasks, and drops later ones. */
+    @Override
+    void close();
+}

@@ -1,0 +1,128 @@
+package io.tallyhouse.replication.platform;
+
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.ReplicationSettings;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Real threads and clocks. */
+public final class SystemPlatform implements Platform {
+    private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
+    private static final int DISK_THREADS = 8;
+
+    private final List<ThreadLoop> loops;
+    private final ExecutorService logWriter = pool("log-writer", 1);
+    private final ExecutorService disk = pool("replica-disk", DISK_THREADS);
+    private final ExecutorService queries;
+    private final SecureRandom random = new SecureRandom();
+    private final InstantSource wallClock;
+
+    public SystemPlatform(Settings settings, InstantSource wallClock) {
+        int threads = Math.min(
+                settings.get(ReplicationSettings.THREADS), Runtime.getRuntime().availableProcessors());
+        ThreadFactory loopThreads = threads("group-loop");
+        this.loops = Stream.generate(() -> new ThreadLoop(loopThreads))
+                .limit(threads)
+                .toList();
+        this.queries = pool("group-query", threads);
+        this.wallClock = wallClock;
+    }
+
+    @Override
+    public Loop loop(int group) {
+        return loops.get(Math.floorMod(group, loops.size()));
+    }
+
+    @Override
+    public Executor logWriter() {
+        return logWriter;
+    }
+
+    @Override
+    public Executor disk() {
+        return disk;
+    }
+
+    @Override
+    public Executor queries() {
+        return queries;
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallTimeMs() {
+        return wallClock.millis();
+    }
+
+    @Override
+    public long randomLong() {
+        return random.nextLong();
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(loop -> loop.thread.close());
+        queries.close();
+        disk.close();
+        logWriter.close();
+    }
+
+    /** The queues need no bound of their own: whoever submits work has already counted its bytes. */
+    private static ExecutorService pool(String name, int size) {
+        return new ThreadPoolExecutor(
+                size,
+                size,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                threads(name),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private static ThreadFactory threads(String name) {
+        return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+    }
+
+    private static final class ThreadLoop implements Loop {
+        private final ScheduledThreadPoolExecutor thread;
+
+        ThreadLoop(ThreadFactory factory) {
+            thread = new ScheduledThreadPoolExecutor(1, factory, new ThreadPoolExecutor.DiscardPolicy());
+            thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            schedule(task, Duration.ZERO);
+        }
+
+        @Override
+        public void schedule(Runnable task, Duration delay) {
+            var _ = thread.schedule(() -> runLogged(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
+
+        private static void runLogged(Runnable task) {
+            try {
+                task.run();
+            } catch (RuntimeException | Error problem) {
+                LOG.error("A group's task failed", problem);
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.tallyhouse.replication.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.model.message.RaftMessage;
+import io.tallyhouse.replication.wire.Append;
+import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.LogPoint;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Mismatch;
+import org.jspecify.annotations.Nullable;
+
+/** Gives peers' messages to MicroRaft, unless they ask for what this replica must not do. */
+final class Inbox {
+    private final GroupContext context;
+    private final RaftNodeImpl node;
+
+    Inbox(GroupContext context, RaftNodeImpl node) {
+        this.context = context;
+        this.node = node;
+    }
+
+    void receive(String fromNode, Envelope envelope) {
+        if (envelope.getToIncarnation()
+                != Models.member(node.getLocalEndpoint()).getIncarnation()) {
+            return;
+        }
+        context.wallClock().heard(fromNode, envelope.getWallTimeMs());
+        RaftEndpoint sender = Models.endpoint(Member.newBuilder()
+                .setNode(fromNode)
+                .setIncarnation(envelope.getFromIncarnation())
+                .build());
+        RaftMessage message = decode(sender, envelope);
+        if (message != null) {
+            node.handle(message);
+        }
+    }
+
+    /** A log below the floor may lack an entry that this replica acknowledged and then forgot. */
+    boolean reachesFloor(LogPoint last) {
+        return LogPoints.ORDER.compare(last, context.log().state().getFloor()) >= 0;
+    }
+
+    private @Nullable RaftMessage decode(RaftEndpoint sender, Envelope envelope) {
+        return switch (envelope.getBodyCase()) {
+            case APPEND -> append(sender, envelope);
+            case APPENDED_THROUGH ->
+                Models.FACTORY
+                        .createAppendEntriesSuccessResponseBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setQuerySequenceNumber(envelope.getQuerySequence())
+                        .setFlowControlSequenceNumber(envelope.getFlowSequence())
+                        .setLastLogIndex(envelope.getAppendedThrough())
+                        .build();
+            case MISMATCH ->
+                Models.FACTORY
+                        .createAppendEntriesFailureResponseBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setQuerySequenceNumber(envelope.getQuerySequence())
+                        .setFlowControlSequenceNumber(envelope.getFlowSequence())
+                        .setExpectedNextIndex(rewind(sender, envelope))
+                        .build();
+            case PRE_VOTE_GRANTED ->
+                Models.FACTORY
+                        .createPreVoteResponseBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setGranted(envelope.getPreVoteGranted())
+                        .build();
+            case VOTE_GRANTED ->
+                Models.FACTORY
+                        .createVoteResponseBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setGranted(envelope.getVoteGranted())
+                        .build();
+            case PRE_VOTE -> campaign(sender, envelope, envelope.getPreVote());
+            case VOTE -> campaign(sender, envelope, envelope.getVote());
+            case HANDOVER_VOTE -> campaign(sender, envelope, envelope.getHandoverVote());
+            case TAKE_OVER -> campaign(sender, envelope, envelope.getTakeOver());
+            case BODY_NOT_SET -> null;
+        };
+    }
+
+    private @Nullable RaftMessage append(RaftEndpoint sender, Envelope envelope) {
+        Append append = envelope.getAppend();
+        if (append.getEntriesCount() > 0 && context.log().isBacklogged()) {
+            return null;
+        }
+        return Models.FACTORY
+                .createAppendEntriesRequestBuilder()
+                .setGroupId(node.getGroupId())
+                .setSender(sender)
+                .setTerm(envelope.getTerm())
+                .setQuerySequenceNumber(envelope.getQuerySequence())
+                .setFlowControlSequenceNumber(envelope.getFlowSequence())
+                .setPreviousLogTerm(append.getPrevious().getTerm())
+                .setPreviousLogIndex(append.getPrevious().getIndex())
+                .setCommitIndex(append.getCommitIndex())
+                .setLogEntries(
+                        append.getEntriesList().stream().map(Models::logEntry).toList())
+                .build();
+    }
+
+    /** A message that would have this replica back the log that ends at {@code last}. */
+    private @Nullable RaftMessage campaign(RaftEndpoint sender, Envelope envelope, LogPoint last) {
+        if (!reachesFloor(last)) {
+            return null;
+        }
+        return switch (envelope.getBodyCase()) {
+            case PRE_VOTE ->
+                Models.FACTORY
+                        .createPreVoteRequestBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setLastLogTerm(last.getTerm())
+                        .setLastLogIndex(last.getIndex())
+                        .build();
+            case TAKE_OVER ->
+                Models.FACTORY
+                        .createTriggerLeaderElectionRequestBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setLastLogTerm(last.getTerm())
+                        .setLastLogIndex(last.getIndex())
+                        .build();
+            default ->
+                Models.FACTORY
+                        .createVoteRequestBuilder()
+                        .setGroupId(node.getGroupId())
+                        .setSender(sender)
+                        .setTerm(envelope.getTerm())
+                        .setLastLogTerm(last.getTerm())
+                        .setLastLogIndex(last.getIndex())
+                        .setSticky(envelope.hasVote())
+                        .build();
+        };
+    }
+
+    /**
+     * MicroRaft steps back one entry a round trip, and never below what the follower once had. This puts it one step
+     * above where the follower asks to resume, even if an old disk took that back, and returns the index to expect.
+     */
+    private long rewind(RaftEndpoint sender, Envelope envelope) {
+        LeaderState leadership = node.state().leaderState();
+        FollowerState follower = leadership == null ? null : leadership.getFollowerStateOrNull(sender);
+        Mismatch mismatch = envelope.getMismatch();
+        if (follower == null
+                || envelope.getTerm() != node.state().term()
+                || mismatch.getRefusedIndex() != follower.nextIndex()) {
+            return mismatch.getRefusedIndex();
+        }
+        follower.matchIndex(Math.min(follower.matchIndex(), mismatch.getRetryAfter()));
+        follower.nextIndex(Math.min(follower.nextIndex(), mismatch.getRetryAfter() + 2));
+        return follower.nextIndex();
+    }
+}

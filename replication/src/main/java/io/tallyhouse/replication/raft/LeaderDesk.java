@@ -1,0 +1,120 @@
+package io.tallyhouse.replication.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.MemberChange;
+import io.tallyhouse.replication.wire.Reply;
+import io.tallyhouse.replication.wire.Standing;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Takes the requests that only a leader can serve, from any thread, and works through them on the group's loop. */
+final class LeaderDesk {
+    private final GroupContext context;
+    private final RaftNodeImpl node;
+    private final RowStore rows;
+    private final Supplier<Standing> standing;
+    private final Proposals proposals;
+    private final Queries queries;
+    private final Handover handover;
+    private final AtomicBoolean woken = new AtomicBoolean();
+
+    LeaderDesk(
+            GroupContext context,
+            RaftNodeImpl node,
+            RowStore rows,
+            Supplier<Standing> standing,
+            Consumer<Throwable> halt) {
+        this.context = context;
+        this.node = node;
+        this.rows = rows;
+        this.standing = standing;
+        LeaderClock clock = new LeaderClock(context, node.state(), rows);
+        this.proposals = new Proposals(context, node, rows, clock);
+        this.queries = new Queries(context, node, rows, clock, halt);
+        this.handover = new Handover(context, node);
+    }
+
+    boolean leads() {
+        return node.state().role() == RaftRole.LEADER && node.getStatus() != RaftNodeStatus.TERMINATED;
+    }
+
+    CompletableFuture<Reply> submit(LeaderRequest request) {
+        return switch (request.getBodyCase()) {
+            case COMMAND -> enqueue(proposals.queue(), request.getCommand());
+            case QUERY -> enqueue(queries.queue(), request.getQuery());
+            case STANDING ->
+                onLoop(() -> completedFuture(Replies.result(standing.get().toByteString())));
+            case CHANGE -> onLoop(() -> change(request.getChange()));
+            case HAND_OVER_TO ->
+                onLoop(() -> handover.begin(request.getHandOverTo()).whenComplete((_, _) -> wake()));
+            case BODY_NOT_SET -> completedFuture(Replies.failure(Failure.UNSUPPORTED, "unknown kind of request"));
+        };
+    }
+
+    /** MicroRaft is not reentrant, so its callbacks only ask for the work to be done later. */
+    void wake() {
+        if (!(proposals.queue().isEmpty() && queries.queue().isEmpty()) && woken.compareAndSet(false, true)) {
+            context.loop().execute(() -> {
+                woken.set(false);
+                work();
+            });
+        }
+    }
+
+    void tick() {
+        proposals.expire();
+        queries.queue().refuseOverdue();
+        work();
+    }
+
+    void close() {
+        proposals.queue().close();
+        queries.queue().close();
+    }
+
+    private void work() {
+        if (!leads()) {
+            proposals.queue().redirectAll();
+            queries.queue().redirectAll();
+        } else if (rows.applied().getTerm() == node.state().term()) {
+            if (!handover.isUnderWay()) {
+                proposals.appendNext();
+            }
+            queries.confirmWaiting();
+        }
+    }
+
+    private CompletableFuture<Reply> enqueue(RequestQueue queue, ByteString payload) {
+        CompletableFuture<Reply> reply = queue.add(payload);
+        wake();
+        return reply;
+    }
+
+    private CompletableFuture<Reply> onLoop(Supplier<CompletableFuture<Reply>> task) {
+        return completedFuture(task)
+                .thenComposeAsync(_ -> leads() ? task.get() : completedFuture(Replies.NOT_LEADER), context.loop());
+    }
+
+    private CompletableFuture<Reply> change(MemberChange change) {
+        Reply failed = Replies.failure(
+                Failure.UNKNOWN, "the membership change of group " + context.group() + " was not confirmed");
+        if (handover.isUnderWay()) {
+            return completedFuture(failed);
+        }
+        return node.changeMembership(
+                        Models.endpoint(change.getMember()),
+                        Models.mode(change.getKind()),
+                        change.getMembers().getIndex())
+                .handle((_, problem) -> problem == null ? Replies.DONE : failed);
+    }
+}

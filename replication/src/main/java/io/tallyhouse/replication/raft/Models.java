@@ -1,0 +1,134 @@
+package io.tallyhouse.replication.raft;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.report.RaftGroupMembers;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.wire.Applied;
+import io.tallyhouse.replication.wire.Batch;
+import io.tallyhouse.replication.wire.Entry;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.MemberChange;
+import io.tallyhouse.replication.wire.Members;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Converts between our stored forms and MicroRaft's. */
+final class Models {
+    static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+
+    private record Endpoint(Member member) implements RaftEndpoint {
+        @Override
+        public Object getId() {
+            return this;
+        }
+
+        @Override
+        public String toString() {
+            return member.getNode() + "#" + HexFormat.of().toHexDigits(member.getIncarnation());
+        }
+    }
+
+    private Models() {}
+
+    static RaftEndpoint endpoint(Member member) {
+        return new Endpoint(member);
+    }
+
+    static Member member(RaftEndpoint endpoint) {
+        return ((Endpoint) endpoint).member();
+    }
+
+    static Members members(RaftGroupMembers members) {
+        return members(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
+    }
+
+    static RaftGroupMembersView view(Members members) {
+        return FACTORY.createRaftGroupMembersViewBuilder()
+                .setLogIndex(members.getIndex())
+                .setMembers(Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+                        .map(Models::endpoint)
+                        .toList())
+                .setVotingMembers(
+                        members.getVotersList().stream().map(Models::endpoint).toList())
+                .build();
+    }
+
+    /** The rows are the snapshot; MicroRaft needs only to know where it ends. */
+    static SnapshotEntry snapshot(Applied applied) {
+        return FACTORY.createSnapshotEntryBuilder()
+                .setIndex(applied.getIndex())
+                .setTerm(applied.getTerm())
+                .setSnapshotChunks(List.of())
+                .setGroupMembersView(view(applied.getMembers()))
+                .build();
+    }
+
+    static Entry entry(LogEntry entry) {
+        Entry.Builder stored = Entry.newBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm());
+        if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+            return stored.setChange(MemberChange.newBuilder()
+                            .setKind(
+                                    switch (change.getMode()) {
+                                        case ADD_LEARNER -> MemberChange.Kind.ADD_LEARNER;
+                                        case ADD_OR_PROMOTE_TO_FOLLOWER -> MemberChange.Kind.PROMOTE;
+                                        case REMOVE_MEMBER -> MemberChange.Kind.REMOVE;
+                                    })
+                            .setMember(member(change.getEndpoint()))
+                            .setMembers(members(entry.getIndex(), change.getMembers(), change.getVotingMembers())))
+                    .build();
+        }
+        return stored.setBatch((Batch) entry.getOperation()).build();
+    }
+
+    static LogEntry logEntry(Entry entry) {
+        return FACTORY.createLogEntryBuilder()
+                .setIndex(entry.getIndex())
+                .setTerm(entry.getTerm())
+                .setOperation(entry.hasChange() ? operation(entry.getChange()) : entry.getBatch())
+                .build();
+    }
+
+    static int sizeBytes(LogEntry entry) {
+        return entry.getOperation() instanceof Batch batch ? batch.getSerializedSize() : 0;
+    }
+
+    static MembershipChangeMode mode(MemberChange.Kind kind) {
+        return switch (kind) {
+            case ADD_LEARNER -> MembershipChangeMode.ADD_LEARNER;
+            case PROMOTE -> MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+            case REMOVE -> MembershipChangeMode.REMOVE_MEMBER;
+            case UNRECOGNIZED -> throw Failure.UNSUPPORTED.because("unknown kind of membership change");
+        };
+    }
+
+    private static UpdateRaftGroupMembersOp operation(MemberChange change) {
+        RaftGroupMembersView result = view(change.getMembers());
+        return FACTORY.createUpdateRaftGroupMembersOpBuilder()
+                .setMode(mode(change.getKind()))
+                .setEndpoint(endpoint(change.getMember()))
+                .setMembers(result.getMembers())
+                .setVotingMembers(result.getVotingMembers())
+                .build();
+    }
+
+    private static Members members(long index, Collection<RaftEndpoint> all, Collection<RaftEndpoint> voters) {
+        Members.Builder members = Members.newBuilder().setIndex(index);
+        for (RaftEndpoint endpoint : all) {
+            if (voters.contains(endpoint)) {
+                members.addVoters(member(endpoint));
+            } else {
+                members.addLearners(member(endpoint));
+            }
+        }
+        return members.build();
+    }
+}

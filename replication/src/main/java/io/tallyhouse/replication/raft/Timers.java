@@ -1,0 +1,105 @@
+package io.tallyhouse.replication.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * MicroRaft's executor and clock. Its settings are whole seconds, so both run ten times faster than real time. It is
+ * only ever called on the group's loop, so its tasks run in place.
+ */
+final class Timers implements RaftNodeExecutor {
+    static final int SPEED = 10;
+    static final Duration TICK = Duration.ofMillis(50);
+    private static final int SPEED_WHEN_LEADER_IS_GONE = 5;
+    private static final int CANDIDACY_MS = 150;
+    private static final int MAX_CANDIDACY_FACTOR = 16;
+
+    private final GroupContext context;
+    private final Supplier<RaftNodeImpl> node;
+    private long lastTickNanos;
+    /** Starts late enough that a leader never heard has already timed out. */
+    private long nowMs = Duration.ofDays(365).toMillis();
+
+    private int candidacies;
+
+    Timers(GroupContext context, Supplier<RaftNodeImpl> node) {
+        this.context = context;
+        this.node = node;
+        this.lastTickNanos = context.platform().nanoTime();
+    }
+
+    Clock clock() {
+        InstantSource source = () -> Instant.ofEpochMilli(nowMs);
+        return source.withZone(ZoneOffset.UTC);
+    }
+
+    /** Time in which this loop was itself stalled says nothing about the peers, so it does not count. */
+    void tick() {
+        long nowNanos = context.platform().nanoTime();
+        long elapsedMs = Math.min(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos), 2 * TICK.toMillis());
+        lastTickNanos = nowNanos;
+        RaftEndpoint leader = node.get().getLeaderEndpoint();
+        if (leader != null) {
+            candidacies = 0;
+        }
+        boolean leaderIsGone = leader != null
+                && node.get().state().role() != RaftRole.LEADER
+                && !context.transport().isConnected(Models.member(leader).getNode());
+        nowMs += elapsedMs * SPEED * (leaderIsGone ? SPEED_WHEN_LEADER_IS_GONE : 1);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    /** A flush task would count the leader's entries as durable at once; {@link LogStore} does so after the sync. */
+    @Override
+    public void submit(Runnable task) {
+        if (!(task instanceof FlushTask)) {
+            context.loop().execute(task);
+        }
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        if (task instanceof LeaderElectionTimeoutTask) {
+            scheduleEndOfCandidacy();
+        } else {
+            context.loop().schedule(task, Duration.ofNanos(unit.toNanos(delay) / SPEED));
+        }
+    }
+
+    /**
+     * MicroRaft would stand again in the next term. Going back to a pre-vote keeps every term within one of a
+     * majority's, which recovery relies on. The wait grows, so that a slow disk cannot outlast every election.
+     */
+    private void scheduleEndOfCandidacy() {
+        int term = node.get().state().term();
+        candidacies = Math.min(candidacies + 1, MAX_CANDIDACY_FACTOR);
+        long waitMs = (long) candidacies
+                * (CANDIDACY_MS + Math.floorMod(context.platform().randomLong(), CANDIDACY_MS));
+        context.loop()
+                .schedule(
+                        () -> {
+                            RaftState state = node.get().state();
+                            if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
+                                node.get().toFollower(term);
+                                node.get().runPreVote();
+                            }
+                        },
+                        Duration.ofMillis(waitMs));
+    }
+}

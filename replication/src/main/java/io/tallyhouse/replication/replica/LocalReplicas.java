@@ -1,0 +1,196 @@
+package io.tallyhouse.replication.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.ReplicationSettings;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.log.SharedLog;
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.platform.Messages;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.raft.GroupContext;
+import io.tallyhouse.replication.raft.RaftGroup;
+import io.tallyhouse.replication.raft.Replies;
+import io.tallyhouse.replication.raft.WallClock;
+import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.wire.CopyRequest;
+import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.Probe;
+import io.tallyhouse.replication.wire.ReplicaState;
+import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas that this node hosts, and the log and memory that they share. */
+public final class LocalReplicas implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+    private static final Duration TIDY_PERIOD = Duration.ofMillis(500);
+
+    private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+    private final Map<Integer, CompletableFuture<?>> retirements = new HashMap<>();
+    private final Path directory;
+    private final Transport transport;
+    private final Platform platform;
+    private final MeterRegistry metrics;
+    private final Duration leaderTimeout;
+    private final WallClock wallClock;
+    private final CopyPace pace;
+    private final SharedLog log;
+    private final RocksTuning tuning;
+
+    public LocalReplicas(
+            Path directory, Transport transport, Settings settings, Platform platform, MeterRegistry metrics)
+            throws IOException {
+        this.directory = directory;
+        this.transport = transport;
+        this.platform = platform;
+        this.metrics = metrics;
+        this.leaderTimeout = settings.get(ReplicationSettings.LEADER_TIMEOUT);
+        this.wallClock = new WallClock(platform);
+        this.pace = new CopyPace(settings.get(ReplicationSettings.COPY_BYTES_PER_SECOND), platform::nanoTime);
+        this.log = SharedLog.open(directory.resolve("log"), settings, platform, metrics);
+        this.tuning = new RocksTuning(settings);
+    }
+
+    public void start() {
+        transport.onMessage(Service.RAFT, (node, bytes) -> {
+            Envelope envelope = Messages.parse(Envelope.parser(), bytes);
+            find(envelope.getGroup()).ifPresent(replica -> replica.receive(node, envelope, bytes.size()));
+        });
+        transport.onCall(Service.RAFT, (node, bytes) -> {
+            Probe probe = Messages.parse(Probe.parser(), bytes);
+            return with(probe.getGroup(), replica -> replica.answer(node, probe).thenApply(Standing::toByteString));
+        });
+        transport.onCall(Service.CHECKPOINT, (node, bytes) -> {
+            CopyRequest request = Messages.parse(CopyRequest.parser(), bytes);
+            return with(request.getGroup(), replica -> replica.serveCopy(node, request));
+        });
+        var _ = log.failure().thenAccept(problem -> {
+            LOG.error("The shared log has failed; every replica has halted, until this node is restarted", problem);
+            metrics.counter("replication.halts").increment(replicas.size());
+            replicas.values().forEach(Replica::close);
+        });
+        metrics.gauge("replication.groups.led", this, hosted -> hosted.led().size());
+        metrics.gauge(
+                "replication.groups.waiting",
+                replicas,
+                hosted -> hosted.values().stream()
+                        .filter(replica -> replica.raft().isEmpty())
+                        .count());
+        tidyLater();
+    }
+
+    public Optional<Replica> find(int group) {
+        return Optional.ofNullable(replicas.get(group));
+    }
+
+    public <T> CompletableFuture<T> with(int group, Function<Replica, CompletableFuture<T>> task) {
+        return find(group)
+                .map(task)
+                .orElseGet(() -> failedFuture(
+                        Failure.UNAVAILABLE.because(transport.self() + " holds no replica of group " + group)));
+    }
+
+    public Set<Integer> led() {
+        return replicas.entrySet().stream()
+                .filter(hosted ->
+                        hosted.getValue().raft().filter(RaftGroup::leads).isPresent())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    public synchronized void host(int group, List<String> nodes, StateMachine machine) {
+        if (!replicas.containsKey(group)) {
+            GroupContext context = new GroupContext(
+                    group, machine, log.group(group), transport, platform, wallClock, leaderTimeout, metrics);
+            Replica replica = new Replica(context, nodes, directory(group), tuning, pace, retirement(group));
+            replicas.put(group, replica);
+            replica.start();
+        }
+    }
+
+    /** The log forgets the group first: rows without a log rejoin safely if a crash cuts this short. */
+    public synchronized void retire(int group) {
+        Replica replica = replicas.remove(group);
+        CompletableFuture<?> stopped = replica == null ? retirement(group) : replica.close();
+        retirements.put(
+                group,
+                stopped.thenCompose(_ -> Disk.submit(platform.disk(), () -> {
+                            if (Files.exists(directory(group))) {
+                                log.group(group).reset(ReplicaState.getDefaultInstance());
+                                log.group(group).syncNow();
+                                Disk.deleteTree(directory(group));
+                            }
+                            return true;
+                        }))
+                        .exceptionally(problem -> {
+                            LOG.error("Could not delete the rows of group {}", group, problem);
+                            return false;
+                        }));
+    }
+
+    /** Hands over what this node leads, so that stopping it fails no command. */
+    public CompletableFuture<Void> resign() {
+        return CompletableFuture.allOf(replicas.values().stream()
+                .map(replica -> replica.resign().exceptionally(_ -> Replies.DONE))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    public synchronized CompletableFuture<Void> stop() {
+        return CompletableFuture.allOf(
+                Stream.concat(replicas.values().stream().map(Replica::close), retirements.values().stream())
+                        .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** After {@link #stop}, and once the platform's threads are done. */
+    @Override
+    public void close() throws IOException {
+        log.close();
+        tuning.close();
+    }
+
+    private CompletableFuture<?> retirement(int group) {
+        return retirements.getOrDefault(group, completedFuture(true));
+    }
+
+    private Path directory(int group) {
+        return directory.resolve("groups").resolve(Integer.toString(group));
+    }
+
+    private void tidyLater() {
+        platform.loop(Groups.ROOT).schedule(() -> platform.disk().execute(this::tidy), TIDY_PERIOD);
+    }
+
+    private void tidy() {
+        try {
+            for (Map.Entry<Integer, Replica> hosted : replicas.entrySet()) {
+                hosted.getValue().tidy(log.awaitsFlush(hosted.getKey()));
+            }
+            log.tidy();
+        } catch (IOException | RuntimeException problem) {
+            LOG.error("Could not shorten the shared log", problem);
+        }
+        tidyLater();
+    }
+}

@@ -1,0 +1,98 @@
+package io.tallyhouse.replication.replica;
+
+import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.MemberChange;
+import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the next single change towards a membership. It keeps no state, and the leader refuses a change that was
+ * planned on an earlier membership, so any node can resume the work after any failure.
+ *
+ * @param wanted members to make voters
+ * @param surplus which members to remove once they are
+ */
+public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surplus) {
+    /** Puts this incarnation in the place of its node's other ones. */
+    static MemberPlan replacing(int group, Member self, Members members) {
+        Predicate<Member> sameNode = member -> member.getNode().equals(self.getNode());
+        boolean votes = members.getVotersList().stream().anyMatch(sameNode);
+        return new MemberPlan(group, votes ? List.of(self) : List.of(), sameNode.and(member -> !member.equals(self)));
+    }
+
+    public static Stream<Member> everyone(Members members) {
+        return Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream());
+    }
+
+    public boolean isMet(Members members) {
+        return members.getVotersList().containsAll(wanted) && everyone(members).noneMatch(surplus);
+    }
+
+    /** Empty if the plan is met, or must wait for a member to catch up. */
+    public Optional<LeaderRequest> nextStep(Standing leader) {
+        Members members = leader.getCommitted();
+        Optional<Member> idleLearner =
+                members.getLearnersList().stream().filter(surplus).findFirst();
+        if (idleLearner.isPresent()) {
+            return change(MemberChange.Kind.REMOVE, idleLearner.get(), members);
+        }
+        for (Member member : wanted) {
+            if (members.getLearnersList().contains(member)) {
+                return leader.getCaughtUpList().contains(member)
+                        ? change(MemberChange.Kind.PROMOTE, member, members)
+                        : Optional.empty();
+            }
+        }
+        for (Member member : wanted) {
+            if (!members.getVotersList().contains(member)) {
+                return change(MemberChange.Kind.ADD_LEARNER, member, members);
+            }
+        }
+        return removal(leader);
+    }
+
+    /** Silent voters go first and the leader last, and none goes unless a majority of the rest is caught up. */
+    private Optional<LeaderRequest> removal(Standing leader) {
+        List<Member> voters = leader.getCommitted().getVotersList();
+        List<Member> caughtUp = leader.getCaughtUpList();
+        Optional<Member> leaving = voters.stream()
+                .filter(surplus)
+                .min(Comparator.<Member, Boolean>comparing(caughtUp::contains).thenComparing(leader.getSelf()::equals));
+        if (leaving.isEmpty()) {
+            return Optional.empty();
+        }
+        if (leaving.get().equals(leader.getSelf())) {
+            return wanted.stream()
+                    .filter(caughtUp::contains)
+                    .findFirst()
+                    .map(successor ->
+                            request().setHandOverTo(successor.getNode()).build());
+        }
+        long remaining = voters.stream()
+                .filter(caughtUp::contains)
+                .filter(voter -> !voter.equals(leaving.get()))
+                .count();
+        return 2 * remaining > voters.size() - 1
+                ? change(MemberChange.Kind.REMOVE, leaving.get(), leader.getCommitted())
+                : Optional.empty();
+    }
+
+    private Optional<LeaderRequest> change(MemberChange.Kind kind, Member member, Members plannedOn) {
+        return Optional.of(request()
+                .setChange(MemberChange.newBuilder()
+                        .setKind(kind)
+                        .setMember(member)
+                        .setMembers(plannedOn))
+                .build());
+    }
+
+    private LeaderRequest.Builder request() {
+        return LeaderRequest.newBuilder().setGroup(group);
+    }
+}

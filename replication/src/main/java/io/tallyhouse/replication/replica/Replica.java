@@ -1,0 +1,270 @@
+package io.tallyhouse.replication.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.platform.DamagedException;
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.raft.GroupContext;
+import io.tallyhouse.replication.raft.RaftGroup;
+import io.tallyhouse.replication.raft.RemovedException;
+import io.tallyhouse.replication.raft.Replies;
+import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.wire.CopyRequest;
+import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Probe;
+import io.tallyhouse.replication.wire.Reply;
+import io.tallyhouse.replication.wire.Standing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one group, from hosting until it is closed: a series of {@link Session}s. Thread-safe. */
+public final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final long MAX_INBOUND_BYTES = 32 << 20;
+    private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+    /** Done to a replica's files between two sessions. */
+    @FunctionalInterface
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final GroupContext context;
+    private final RowFiles files;
+    private final CopyPace pace;
+    private final CopySource copySource;
+    private final AtomicLong inboundBytes = new AtomicLong();
+    private final Set<String> learnedPeers = new TreeSet<>();
+    private volatile List<String> nodes;
+    private volatile @Nullable Session session;
+    private CompletableFuture<?> filesFree;
+    private boolean closed;
+
+    /** Opens {@code directory} once {@code predecessor}, an earlier replica's closing, is complete. */
+    public Replica(
+            GroupContext context,
+            List<String> nodes,
+            Path directory,
+            RocksTuning tuning,
+            CopyPace pace,
+            CompletableFuture<?> predecessor) {
+        this.context = context;
+        this.nodes = nodes;
+        this.files = new RowFiles(directory, tuning);
+        this.pace = pace;
+        this.copySource = new CopySource(context, files.outgoing());
+        this.filesFree = predecessor;
+    }
+
+    public void start() {
+        context.loop().execute(() -> reopenAfter(() -> {}));
+    }
+
+    public void setNodes(List<String> newNodes) {
+        nodes = newNodes;
+    }
+
+    /** Present while the replica runs Raft. */
+    public Optional<RaftGroup> raft() {
+        Session current = session;
+        return current == null ? Optional.empty() : current.raft();
+    }
+
+    /** Drops the message if the loop is far behind; Raft sends again what matters. */
+    public void receive(String fromNode, Envelope envelope, int sizeBytes) {
+        long cost = (long) sizeBytes + MESSAGE_OVERHEAD_BYTES;
+        if (inboundBytes.addAndGet(cost) > MAX_INBOUND_BYTES) {
+            inboundBytes.addAndGet(-cost);
+            return;
+        }
+        context.loop().execute(() -> {
+            inboundBytes.addAndGet(-cost);
+            Session current = session;
+            if (current != null) {
+                current.receive(fromNode, envelope);
+            }
+        });
+    }
+
+    /** Answers after a sync, so that the asker never waits for a log that a crash could still take back. */
+    public CompletableFuture<Standing> answer(String fromNode, Probe probe) {
+        return inSession(current -> {
+            Standing standing = current.answer(fromNode, probe);
+            CompletableFuture<Standing> synced = new CompletableFuture<>();
+            context.log().afterSync(() -> synced.complete(standing));
+            return synced;
+        });
+    }
+
+    public CompletableFuture<ByteString> serveCopy(String fromNode, CopyRequest request) {
+        return Disk.submit(
+                context.platform().disk(),
+                () -> copySource.serve(fromNode, request, openSession().rows().orElseThrow(this::notOpen)));
+    }
+
+    public CompletableFuture<Void> vouch() {
+        return inSession(Session::vouch);
+    }
+
+    /** Hands leadership to any voter that is caught up, if this replica leads. */
+    public CompletableFuture<Reply> resign() {
+        return inSession(current -> {
+            Standing own = current.standing();
+            return own.getCaughtUpList().stream()
+                    .filter(member -> !member.equals(own.getSelf())
+                            && own.getCommitted().getVotersList().contains(member))
+                    .findFirst()
+                    .flatMap(successor -> current.raft()
+                            .map(raft -> raft.submit(LeaderRequest.newBuilder()
+                                    .setHandOverTo(successor.getNode())
+                                    .build())))
+                    .orElse(completedFuture(Replies.DONE));
+        });
+    }
+
+    /** Waits for the disk. */
+    public void tidy(boolean flush) throws IOException {
+        copySource.endIdleLoans();
+        Session current = session;
+        if (flush && current != null) {
+            try {
+                current.rows().ifPresent(rows -> rows.flush(context.log()::flushedThrough));
+            } catch (RequestException stoppedMeanwhile) {
+                LOG.debug("Group {} stopped before its flush", context.group());
+            } catch (RuntimeException problem) {
+                context.loop().execute(() -> stopped(current, problem));
+            }
+        }
+    }
+
+    public CompletableFuture<?> close() {
+        return completedFuture(this)
+                .thenComposeAsync(
+                        _ -> {
+                            closed = true;
+                            endSession();
+                            return filesFree;
+                        },
+                        context.loop());
+    }
+
+    List<String> nodes() {
+        return nodes;
+    }
+
+    /** Everyone who may hold the group: this disk's membership may be older than placement's, or newer. */
+    Set<String> peers(Standing own) {
+        Set<String> peers = new TreeSet<>(nodes);
+        peers.addAll(learnedPeers);
+        MemberPlan.everyone(own.getEffective()).forEach(member -> peers.add(member.getNode()));
+        peers.remove(context.transport().self());
+        return peers;
+    }
+
+    void learnPeers(Standing answer) {
+        Stream.of(answer.getCommitted(), answer.getEffective())
+                .flatMap(MemberPlan::everyone)
+                .forEach(member -> learnedPeers.add(member.getNode()));
+    }
+
+    void found(Members founders) {
+        reopenAfter(() -> {
+            files.found(founders);
+            files.accept();
+        });
+    }
+
+    void installIncoming() {
+        reopenAfter(files::accept);
+    }
+
+    /** Damage and removal are mended by rejoining. Any other error would only recur, so the replica stays down. */
+    void stopped(Session which, Throwable cause) {
+        if (!which.equals(session)) {
+            return;
+        }
+        if (cause instanceof RemovedException) {
+            LOG.info("Group {} removed this replica, which can rejoin as a new member", context.group());
+            reopenAfter(() -> StoredReplica.reincarnate(context, true));
+        } else if (DamagedException.caused(cause)) {
+            LOG.error("Setting the damaged rows of group {} aside", context.group(), cause);
+            reopenAfter(files::setRowsAside);
+        } else {
+            endSession();
+            halted(cause);
+        }
+    }
+
+    private void reopenAfter(Step step) {
+        if (closed) {
+            return;
+        }
+        endSession();
+        filesFree = filesFree
+                .thenCompose(_ -> Disk.submit(context.platform().disk(), () -> {
+                    step.run();
+                    return StoredReplica.open(context, files);
+                }))
+                .thenComposeAsync(this::opened, context.loop())
+                .exceptionally(problem -> {
+                    halted(problem);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> opened(Optional<StoredReplica> stored) {
+        Session next = new Session(this, context, stored.orElse(null), new Copier(context, files, pace));
+        if (closed) {
+            return next.end();
+        }
+        session = next;
+        next.begin();
+        return completedFuture(null);
+    }
+
+    private void endSession() {
+        Session current = session;
+        session = null;
+        if (current != null) {
+            filesFree = current.end();
+        }
+    }
+
+    private void halted(Throwable cause) {
+        LOG.error("The replica of group {} has halted, until this node is restarted", context.group(), cause);
+        context.metrics().counter("replication.halts").increment();
+    }
+
+    private <T> CompletableFuture<T> inSession(Function<Session, CompletableFuture<T>> task) {
+        return completedFuture(task).thenComposeAsync(_ -> task.apply(openSession()), context.loop());
+    }
+
+    private Session openSession() {
+        Session current = session;
+        if (current == null) {
+            throw notOpen();
+        }
+        return current;
+    }
+
+    private RequestException notOpen() {
+        return Failure.UNAVAILABLE.because("the replica of group %d on %s is not open"
+                .formatted(context.group(), context.transport().self()));
+    }
+}

@@ -1,0 +1,70 @@
+package io.tallyhouse.replication.replica;
+
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Members;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** One group's directory. New rows are built beside the old and renamed in, so a crash leaves one or the other. */
+final class RowFiles {
+    private final Path directory;
+    private final RocksTuning tuning;
+
+    RowFiles(Path directory, RocksTuning tuning) {
+        this.directory = directory;
+        this.tuning = tuning;
+    }
+
+    /** Finishes a swap that was prepared or cut short. Empty if there are no rows. */
+    Optional<RowStore> open() throws IOException {
+        Path rows = directory.resolve("rows");
+        Disk.createDirectories(directory);
+        Disk.deleteTree(outgoing());
+        Disk.deleteTree(incoming());
+        if (Files.exists(ready())) {
+            Disk.deleteTree(rows);
+            Disk.rename(ready(), rows);
+        }
+        return Files.exists(rows) ? Optional.of(RowStore.open(rows, tuning)) : Optional.empty();
+    }
+
+    void setRowsAside() throws IOException {
+        Disk.setAside(directory.resolve("rows"));
+    }
+
+    /** An empty directory for rows that {@link #accept} may make this replica's. */
+    Path beginIncoming() throws IOException {
+        Disk.deleteTree(incoming());
+        Disk.createDirectories(incoming());
+        return incoming();
+    }
+
+    void found(Members founders) throws IOException {
+        RowStore.create(beginIncoming(), tuning, founders);
+    }
+
+    void verifyIncoming() {
+        RowStore.verify(incoming(), tuning);
+    }
+
+    void accept() throws IOException {
+        Disk.sync(incoming());
+        Disk.rename(incoming(), ready());
+    }
+
+    Path outgoing() {
+        return directory.resolve("outgoing");
+    }
+
+    private Path incoming() {
+        return directory.resolve("incoming");
+    }
+
+    private Path ready() {
+        return directory.resolve("ready");
+    }
+}

@@ -1,0 +1,232 @@
+package io.tallyhouse.replication.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.raft.GroupContext;
+import io.tallyhouse.replication.raft.RaftGroup;
+import io.tallyhouse.replication.raft.RemovedException;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Probe;
+import io.tallyhouse.replication.wire.ReplicaState;
+import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.transport.Service;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One opening of a replica's rows. Until it may run Raft, it probes its peers: to found the group, to find rows to
+ * copy, or to recover. New rows or a new incarnation end the session. Use it on the group's loop.
+ */
+final class Session {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+    private static final Duration WAITING_ROUND = Duration.ofMillis(100);
+    private static final Duration RUNNING_ROUND = Duration.ofMillis(500);
+
+    private final Replica replica;
+    private final GroupContext context;
+    private final @Nullable StoredReplica stored;
+    private final Copier copier;
+    private final Recovery recovery = new Recovery();
+    private volatile @Nullable RaftGroup raft;
+    private @Nullable CompletableFuture<Void> vouched;
+    private boolean ended;
+
+    Session(Replica replica, GroupContext context, @Nullable StoredReplica stored, Copier copier) {
+        this.replica = replica;
+        this.context = context;
+        this.stored = stored;
+        this.copier = copier;
+    }
+
+    void begin() {
+        if (stored != null && !context.log().state().getRecovering()) {
+            run(stored);
+        } else if (stored != null) {
+            LOG.info("Group {} cannot prove its disk current, and waits to hear from its peers", context.group());
+        }
+        round();
+    }
+
+    /** Completes when the session's files are closed. */
+    CompletableFuture<Void> end() {
+        ended = true;
+        raft().ifPresent(RaftGroup::stop);
+        if (vouched != null) {
+            vouched.completeExceptionally(Failure.UNAVAILABLE.because("the replica restarted; vouch for it again"));
+        }
+        return CompletableFuture.allOf(
+                copier.cancel(),
+                rows().map(rows -> rows.close(context.platform().disk())).orElse(completedFuture(null)));
+    }
+
+    /** From any thread. */
+    Optional<RaftGroup> raft() {
+        return Optional.ofNullable(raft);
+    }
+
+    /** From any thread. */
+    Optional<RowStore> rows() {
+        return Optional.ofNullable(stored).map(StoredReplica::rows);
+    }
+
+    void receive(String fromNode, Envelope envelope) {
+        RaftGroup running = raft;
+        if (running != null && stored != null) {
+            running.receive(fromNode, envelope);
+            if (envelope.getAppend().getCopyBelow() > stored.rows().applied().getIndex()
+                    && envelope.getToIncarnation() == context.self().getIncarnation()) {
+                copyFrom(fromNode);
+            }
+        }
+    }
+
+    Standing answer(String fromNode, Probe probe) {
+        if (probe.getHoldFrom() > 0) {
+            context.log().hold(fromNode, probe.getHoldFrom());
+        }
+        if (raft != null) {
+            raft.fence(probe.getFenceTerm());
+        } else if (probe.getFenceTerm() > context.log().state().getTerm()) {
+            context.log().update(state -> state.setTerm(probe.getFenceTerm()).clearVotedFor());
+        }
+        return standing();
+    }
+
+    CompletableFuture<Void> vouch() {
+        if (stored == null) {
+            return failedFuture(
+                    Failure.UNAVAILABLE.because("this node has no rows of group " + context.group() + " to vouch for"));
+        }
+        if (vouched == null) {
+            vouched = new CompletableFuture<>();
+        }
+        return vouched;
+    }
+
+    Standing standing() {
+        if (raft != null) {
+            return raft.standing();
+        }
+        ReplicaState state = context.log().state();
+        Standing.Builder standing = Standing.newBuilder()
+                .setSelf(context.self())
+                .setHasHistory(state.getHasHistory())
+                .setTerm(state.getTerm())
+                .setFloor(state.getFloor());
+        return (stored == null ? standing : stored.describe(standing)).build();
+    }
+
+    /** A voter that has a leader and no earlier incarnation to replace has nothing to ask. */
+    private void round() {
+        if (ended) {
+            return;
+        }
+        Standing own = standing();
+        Members members = own.getCommitted();
+        if (raft().flatMap(RaftGroup::leader).isPresent()
+                && members.getVotersList().contains(own.getSelf())
+                && MemberPlan.replacing(context.group(), own.getSelf(), members).isMet(members)
+                && copier.holdFrom() == 0
+                && vouched == null) {
+            context.loop().schedule(this::round, RUNNING_ROUND);
+            return;
+        }
+        Probe probe = Probe.newBuilder()
+                .setGroup(context.group())
+                .setHoldFrom(copier.holdFrom())
+                .setFenceTerm(raft == null ? recovery.fenceTerm() : 0)
+                .build();
+        var _ = Probes.ask(context.transport(), replica.peers(own), probe)
+                .thenAccept(answers -> context.loop().execute(() -> {
+                    if (!ended) {
+                        context.loop().schedule(this::round, raft == null ? WAITING_ROUND : RUNNING_ROUND);
+                        heard(answers);
+                    }
+                }));
+    }
+
+    private void heard(List<Standing> answers) {
+        answers.forEach(replica::learnPeers);
+        Standing own = standing();
+        Optional<Standing> leader = Stream.concat(Stream.of(own), answers.stream())
+                .filter(Standing::getLeads)
+                .max(Comparator.comparing(Standing::getTerm));
+        if (stored == null) {
+            Founding.founders(own, replica.nodes(), answers)
+                    .ifPresentOrElse(
+                            replica::found,
+                            () -> leader.ifPresent(
+                                    source -> copyFrom(source.getSelf().getNode())));
+        } else if (answers.stream().anyMatch(answer -> showsRemoval(own, answer.getCommitted()))) {
+            replica.stopped(this, new RemovedException());
+        } else if (vouched != null) {
+            LOG.warn("An operator vouched for the disk of group {}", context.group());
+            resume(stored, Recovery.vouched(own, answers));
+            CompletableFuture<Void> done = vouched;
+            vouched = null;
+            context.log().afterSync(() -> done.complete(null));
+        } else if (raft == null) {
+            recovery.judge(own, answers).ifPresent(verdict -> resume(stored, verdict));
+        } else {
+            leader.ifPresent(this::replaceEarlierIncarnation);
+        }
+    }
+
+    private static boolean showsRemoval(Standing own, Members committed) {
+        return committed.getIndex() > own.getEffective().getIndex()
+                && MemberPlan.everyone(own.getEffective()).anyMatch(own.getSelf()::equals)
+                && MemberPlan.everyone(committed).noneMatch(own.getSelf()::equals);
+    }
+
+    private void replaceEarlierIncarnation(Standing leader) {
+        MemberPlan.replacing(context.group(), context.self(), leader.getCommitted())
+                .nextStep(leader)
+                .ifPresent(step -> {
+                    var _ = context.transport()
+                            .call(leader.getSelf().getNode(), Service.PROPOSAL, step.toByteString(), RUNNING_ROUND);
+                });
+    }
+
+    /** A vote for itself stands for whichever vote it may have cast in that term. */
+    private void resume(StoredReplica from, Recovery.Verdict verdict) {
+        if (raft != null) {
+            context.log().update(state -> state.setFloor(verdict.floor()));
+            return;
+        }
+        Member self = context.self();
+        context.log()
+                .update(state -> state.setRecovering(false)
+                        .setFloor(verdict.floor())
+                        .setTerm(verdict.term())
+                        .setVotedFor(self));
+        run(from);
+    }
+
+    private void run(StoredReplica from) {
+        RaftGroup group = new RaftGroup(
+                context, from.rows(), from.tail(), replica.nodes().getFirst(), cause -> replica.stopped(this, cause));
+        raft = group;
+        group.start();
+    }
+
+    /** Entries that arrived meanwhile may have taken the rows past the copy, which would then take them back. */
+    private void copyFrom(String source) {
+        copier.start(source, index -> {
+            if (stored == null || stored.rows().applied().getIndex() < index) {
+                replica.installIncoming();
+            }
+        });
+    }
+}

@@ -1,0 +1,83 @@
+package io.tallyhouse.replication.route;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.replica.MemberPlan;
+import io.tallyhouse.replication.replica.Probes;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Probe;
+import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes a group to a new set of nodes, step by step, from whichever node asked. */
+final class MemberMove {
+    private static final Duration PAUSE = Duration.ofMillis(100);
+    /** A copy in progress shows no step; whoever still wants the move asks again, and it resumes. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private final int group;
+    private final List<String> nodes;
+    private final Router router;
+    private final Transport transport;
+    private final Platform platform;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final long startNanos;
+
+    MemberMove(int group, List<String> nodes, Router router, Transport transport, Platform platform) {
+        this.group = group;
+        this.nodes = nodes;
+        this.router = router;
+        this.transport = transport;
+        this.platform = platform;
+        this.startNanos = platform.nanoTime();
+    }
+
+    CompletableFuture<Void> start() {
+        step();
+        return done;
+    }
+
+    private void step() {
+        if (done.isDone()) {
+            return;
+        }
+        if (platform.nanoTime() - startNanos > PATIENCE.toNanos()) {
+            done.completeExceptionally(
+                    Failure.UNKNOWN.because("group %d has not yet reached the members %s".formatted(group, nodes)));
+            return;
+        }
+        var _ = router.leaderStanding(group)
+                .thenCompose(leader -> Probes.ask(
+                                transport,
+                                nodes,
+                                Probe.newBuilder().setGroup(group).build())
+                        .thenCompose(answers -> advance(leader, answers)))
+                .whenComplete((_, _) -> platform.loop(group).schedule(this::step, PAUSE));
+    }
+
+    /** A node counts once it has rows; a silent one only if it votes already. */
+    private CompletableFuture<ByteString> advance(Standing leader, List<Standing> answers) {
+        Map<String, Member> wanted = new TreeMap<>();
+        leader.getCommitted().getVotersList().forEach(voter -> wanted.put(voter.getNode(), voter));
+        answers.stream()
+                .filter(Standing::hasCommitted)
+                .forEach(answer -> wanted.put(answer.getSelf().getNode(), answer.getSelf()));
+        wanted.keySet().retainAll(nodes);
+        if (wanted.size() < nodes.size()) {
+            return completedFuture(ByteString.EMPTY);
+        }
+        MemberPlan plan = new MemberPlan(group, List.copyOf(wanted.values()), member -> !wanted.containsValue(member));
+        if (plan.isMet(leader.getCommitted()) && leader.getCommitted().equals(leader.getEffective())) {
+            done.complete(null);
+        }
+        return plan.nextStep(leader).map(router::send).orElse(completedFuture(ByteString.EMPTY));
+    }
+}

@@ -1,0 +1,106 @@
+package io.tallyhouse.replication.route;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.Replicas;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.replica.LocalReplicas;
+import io.tallyhouse.replication.replica.Replica;
+import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.transport.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Carries out what placement asks for. */
+public final class ReplicaControl implements Replicas {
+    private final LocalReplicas local;
+    private final Router router;
+    private final Transport transport;
+    private final Platform platform;
+    private final Map<Integer, CompletableFuture<Void>> moves = new ConcurrentHashMap<>();
+
+    public ReplicaControl(LocalReplicas local, Router router, Transport transport, Platform platform) {
+        this.local = local;
+        this.router = router;
+        this.transport = transport;
+        this.platform = platform;
+    }
+
+    @Override
+    public void host(int group, List<String> members, StateMachine machine) {
+        route(group, members);
+        local.host(group, checked(members), machine);
+    }
+
+    @Override
+    public void retire(int group) {
+        local.retire(group);
+    }
+
+    @Override
+    public void route(int group, List<String> members) {
+        List<String> nodes = checked(members);
+        router.setNodes(group, nodes);
+        local.find(group).ifPresent(replica -> replica.setNodes(nodes));
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(int group, List<String> members) {
+        CompletableFuture<Void> move = new MemberMove(group, checked(members), router, transport, platform).start();
+        CompletableFuture<Void> earlier = moves.put(group, move);
+        if (earlier != null) {
+            earlier.completeExceptionally(
+                    Failure.UNKNOWN.because("a later change of group " + group + " replaced this one"));
+        }
+        return move;
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(int group, String node) {
+        return router.send(LeaderRequest.newBuilder()
+                        .setGroup(group)
+                        .setHandOverTo(node)
+                        .build())
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Optional<Status>> status(int group) {
+        return router.leaderStanding(group)
+                .thenApply(leader -> Optional.of(status(leader)))
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<Void> vouch(int group) {
+        return local.with(group, Replica::vouch);
+    }
+
+    public void close() {
+        moves.values().forEach(move -> move.completeExceptionally(Failure.UNKNOWN.because("this node is stopping")));
+    }
+
+    private static Status status(Standing leader) {
+        Members members = leader.getCommitted();
+        return new Status(
+                leader.getSelf().getNode(),
+                members.getVotersList().stream().map(Member::getNode).toList(),
+                members.getLearnersList().stream().map(Member::getNode).toList(),
+                leader.getCommitIndex(),
+                leader.getCaughtUpList().containsAll(members.getVotersList()));
+    }
+
+    private static List<String> checked(List<String> members) {
+        if (members.isEmpty() || Set.copyOf(members).size() < members.size()) {
+            throw Failure.INVALID.because("a group needs at least one node, and each only once: " + members);
+        }
+        return List.copyOf(members);
+    }
+}

@@ -1,0 +1,92 @@
+package io.tallyhouse.replication.rows;
+
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.ReplicationSettings;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
+
+/** The options and the memory that all of a node's databases share. */
+public final class RocksTuning implements AutoCloseable {
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int DELETION_WINDOW_KEYS = 10_000;
+    private static final int DELETIONS_TO_COMPACT = 5_000;
+    private static final double DELETED_SHARE_TO_COMPACT = 0.3;
+
+    private final Cache cache;
+    private final WriteBufferManager writeBuffers;
+    private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final Options options;
+
+    public RocksTuning(Settings settings) {
+        long writeBufferBytes = settings.get(ReplicationSettings.WRITE_BUFFER_BYTES);
+        // Write buffers are charged to the cache, so its size is the whole budget.
+        cache = new LRUCache(settings.get(ReplicationSettings.CACHE_BYTES) + writeBufferBytes, -1, false, 0.5);
+        writeBuffers = new WriteBufferManager(writeBufferBytes, cache);
+        options = new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tableFormat())
+                .setWriteBufferManager(writeBuffers)
+                .setWriteBufferSize(32 << 20)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setMaxBytesForLevelBase(128 << 20)
+                .setTargetFileSizeBase(32 << 20)
+                .setMaxBackgroundJobs(4)
+                // A file synced all at once would hold up the shared log's syncs.
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setMaxFileOpeningThreads(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2);
+        // Queues are deleted from their head, and every scan of one would step over the tombstones.
+        options.setTablePropertiesCollectorFactory(
+                List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                        DELETION_WINDOW_KEYS, DELETIONS_TO_COMPACT, DELETED_SHARE_TO_COMPACT)));
+    }
+
+    Options options() {
+        return options;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        filter.close();
+        writeBuffers.close();
+        cache.close();
+    }
+
+    /** Indexes and filters are split and cached like data, so memory does not grow with the rows. */
+    private BlockBasedTableConfig tableFormat() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8 << 10)
+                .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+    }
+}

@@ -1,0 +1,74 @@
+package io.tallyhouse.replication.rows;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.Rows;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Rows as one thread sees them. It closes the cursors that their user forgot, and remembers a storage error even if
+ * its user caught it: a refusal caused by one replica's disk must not pass for a command's result.
+ */
+abstract class RocksView implements Rows {
+    private final Set<RocksCursor> cursors = new HashSet<>();
+    private final ReadOptions options;
+    private @Nullable RuntimeException failure;
+
+    RocksView(ReadOptions options) {
+        this.options = options;
+    }
+
+    abstract byte @Nullable [] read(ReadOptions options, byte[] key) throws RocksDBException;
+
+    abstract RocksIterator iterate(ReadOptions options);
+
+    @Override
+    public final byte @Nullable [] get(byte[] key) {
+        try {
+            return read(options, key);
+        } catch (RocksDBException problem) {
+            throw failed(problem);
+        }
+    }
+
+    @Override
+    public final Cursor scan(byte[] from, byte[] to) {
+        RocksCursor cursor = new RocksCursor(to, options, this);
+        cursors.add(cursor);
+        cursor.start(from);
+        return cursor;
+    }
+
+    final RuntimeException failed(RocksDBException problem) {
+        failure = RocksErrors.unchecked(problem);
+        return failure;
+    }
+
+    final void closed(RocksCursor cursor) {
+        cursors.remove(cursor);
+    }
+
+    /** Runs a command or query on these rows. */
+    final ByteString run(Supplier<ByteString> work) {
+        ByteString result;
+        try {
+            result = work.get();
+        } catch (RuntimeException problem) {
+            throw failure == null ? problem : failure;
+        } finally {
+            if (!cursors.isEmpty()) {
+                List.copyOf(cursors).forEach(RocksCursor::close);
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        return result;
+    }
+}

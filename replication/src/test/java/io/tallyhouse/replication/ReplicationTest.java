@@ -1,0 +1,129 @@
+package io.tallyhouse.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void anyNodeReachesEveryLeaderAndLeadersAreSpread() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 6, Map.of(), "a", "b", "c")) {
+            cluster.start("outsider");
+            assertThat(cluster.awaitHealthy())
+                    .extracting(Replicas.Status::leader)
+                    .containsExactly("a", "b", "c", "a", "b", "c");
+            assertThat(cluster.node("b").groups().ledHere()).containsExactlyInAnyOrder(2, 5);
+
+            long count = 0;
+            for (TestNode writer : cluster.running()) {
+                assertThat(cluster.propose(writer.id, "x").number()).isEqualTo(++count);
+                for (TestNode reader : cluster.running()) {
+                    assertThat(cluster.read(reader.id).number()).isEqualTo(count);
+                }
+            }
+            assertThat(cluster.node("outsider").groups().leader(TestCluster.GROUP))
+                    .contains("a");
+        }
+    }
+
+    @Test
+    void waitingCommandsShareEntriesAndEachGetsItsOwnReply() throws IOException {
+        try (TestCluster cluster = TestCluster.ofThree(directory, Map.of())) {
+            Groups groups = cluster.node("b").groups();
+            List<Ledger.Receipt> receipts = IntStream.range(0, 2000)
+                    .mapToObj(i -> groups.propose(TestCluster.GROUP, ByteString.copyFromUtf8("command " + i)))
+                    .toList()
+                    .stream()
+                    .map(reply -> Ledger.Receipt.of(reply.join()))
+                    .toList();
+
+            assertThat(receipts.stream()
+                            .map(receipt -> receipt.position().index())
+                            .distinct()
+                            .count())
+                    .isLessThan(1000);
+            for (int i = 0; i < receipts.size(); i += 37) {
+                ByteString number =
+                        ByteString.copyFromUtf8(Long.toString(receipts.get(i).number()));
+                assertThat(groups.query(TestCluster.GROUP, number).join().toStringUtf8())
+                        .isEqualTo("command " + i);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stop", "crash", "power loss"})
+    void restartOfAllNodesLosesNothing(String how) throws IOException {
+        try (TestCluster cluster = TestCluster.ofThree(directory, TestCluster.SMALL_LOG)) {
+            cluster.fill("a", 100);
+            cluster.network.close();
+            for (TestNode node : cluster.running()) {
+                switch (how) {
+                    case "stop" -> node.stop();
+                    case "crash" -> node.crash();
+                    default -> node.losePower();
+                }
+            }
+            cluster.start("a", "b", "c");
+
+            assertThat(cluster.awaitCount("b")).isEqualTo(100);
+            assertThat(cluster.propose("c", "x").number()).isEqualTo(101);
+        }
+    }
+
+    @Test
+    void aGroupOfOneWorksAndSurvivesPowerLoss() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1, Map.of(), "a")) {
+            cluster.awaitHealthy();
+            cluster.fill("a", 5);
+            cluster.node("a").losePower();
+            cluster.start("a");
+
+            assertThat(cluster.awaitCount("a")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aRefusedQueryOrOversizedCommandFailsAlone() throws IOException {
+        try (TestCluster cluster = TestCluster.ofThree(directory, Map.of())) {
+            Groups groups = cluster.node("b").groups();
+
+            assertThat(failureOf(groups.query(1, ByteString.copyFromUtf8("7")))).isEqualTo(Failure.NOT_FOUND);
+            assertThat(failureOf(groups.query(1, ByteString.copyFromUtf8("no number"))))
+                    .isEqualTo(Failure.UNKNOWN);
+            assertThat(failureOf(groups.propose(9, ByteString.EMPTY))).isEqualTo(Failure.UNAVAILABLE);
+            assertThat(failureOf(groups.propose(1, ByteString.copyFrom(new byte[Groups.MAX_COMMAND_BYTES + 1]))))
+                    .isEqualTo(Failure.TOO_LARGE);
+            assertThat(Ledger.Receipt.of(groups.propose(1, ByteString.copyFrom(new byte[Groups.MAX_COMMAND_BYTES]))
+                                    .join())
+                            .number())
+                    .isEqualTo(1);
+        }
+    }
+
+    /** Null if it succeeded. */
+    static Failure failureOf(CompletableFuture<?> reply) {
+        try {
+            Futures.await(reply);
+            return null;
+        } catch (RequestException problem) {
+            return problem.failure();
+        }
+    }
+}

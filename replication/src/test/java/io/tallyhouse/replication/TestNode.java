@@ -1,0 +1,129 @@
+package io.tallyhouse.replication;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.transport.InProcessNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One node of a {@link TestCluster}: a real directory, and the service while it runs. */
+final class TestNode {
+    final String id;
+    final Path directory;
+    private final InProcessNetwork network;
+    private final Settings settings;
+    private volatile ReplicationService service;
+    private boolean running;
+    FaultyPlatform platform;
+    MeterRegistry metrics;
+
+    TestNode(String id, Path directory, InProcessNetwork network, Settings settings) {
+        this.id = id;
+        this.directory = directory;
+        this.network = network;
+        this.settings = settings;
+    }
+
+    void start() {
+        platform = new FaultyPlatform(settings);
+        metrics = new SimpleMeterRegistry();
+        service = ReplicationService.start(directory, network.join(id), settings, metrics, platform);
+        running = true;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    Groups groups() {
+        return service.groups();
+    }
+
+    Replicas replicas() {
+        return service.replicas();
+    }
+
+    double count(String counter) {
+        return metrics.counter("replication." + counter).count();
+    }
+
+    void stop() {
+        if (running) {
+            running = false;
+            resume();
+            service.close();
+            network.leave(id);
+        }
+    }
+
+    void pause() {
+        platform.loops.shut();
+        platform.syncs.shut();
+    }
+
+    void resume() {
+        platform.syncs.open();
+        platform.loops.open();
+    }
+
+    /** Loses unflushed rows and whatever was appended but not synced, and keeps the mark. */
+    void crash() throws IOException {
+        pause();
+        network.leave(id);
+        Path image = copyOfDisk();
+        byte[] mark = Files.readAllBytes(mark());
+        stop();
+        restoreDisk(image);
+        Files.write(mark(), mark);
+    }
+
+    void losePower() throws IOException {
+        crash();
+        Files.delete(mark());
+    }
+
+    /** Starts again if RocksDB's own threads, which no gate holds, changed the files meanwhile. */
+    Path copyOfDisk() throws IOException {
+        Path copy = Files.createTempDirectory(directory.getParent(), id + "-copy");
+        while (true) {
+            try {
+                List<Path> files = files();
+                Disk.deleteTree(copy);
+                for (Path file : files) {
+                    Files.copy(file, copy.resolve(directory.relativize(file).toString()));
+                }
+                if (files.equals(files())) {
+                    return copy;
+                }
+            } catch (java.nio.file.NoSuchFileException | UncheckedIOException changed) {
+                Thread.onSpinWait();
+            }
+        }
+    }
+
+    void restoreDisk(Path copy) throws IOException {
+        wipe();
+        Files.move(copy, directory);
+    }
+
+    void wipe() throws IOException {
+        Disk.deleteTree(directory);
+    }
+
+    Path mark() {
+        return DiskMark.fileFor(directory.resolve("log"));
+    }
+
+    List<Path> files() throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.sorted().toList();
+        }
+    }
+}
