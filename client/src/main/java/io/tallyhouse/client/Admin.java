@@ -1,11 +1,16 @@
 package io.tallyhouse.client;
 
-import com.google.common.collect.Streams;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
     private static final Route ADMIN = Route.ROOT.to("admin", "v1");
     private static final Route TENANTS = ADMIN.to("tenants");
+    private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
 
     public record TenantStatus(String name, String state) {}
 
@@ -37,8 +43,15 @@ public final class Admin {
         return rest.items(TENANTS, "tenants").map(json -> Json.as(TenantStatus.class, json));
     }
 
-    public TenantStatus tenant(String name) {
-        return Json.as(TenantStatus.class, rest.get(TENANTS.to(name)));
+    public Optional<TenantStatus> tenant(String name) {
+        try {
+            return Optional.of(Json.as(TenantStatus.class, rest.get(TENANTS.to(name))));
+        } catch (RequestException refused) {
+            if (refused.failure() == Failure.NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw refused;
+        }
     }
 
     /** The old secret stops working. */
@@ -59,8 +72,13 @@ public final class Admin {
         return Json.as(ClusterStatus.class, rest.get(ADMIN.to("cluster")));
     }
 
-    /** Audits the catalog against the store while it serves, a page of tables at a time. */
-    public Stream<CheckPage> check() {
-        return Streams.stream(rest.pages(ADMIN.to("check"))).map(page -> Json.as(CheckPage.class, page));
+    /** Audits the catalog against the store while it serves, reporting each problem when it is found. */
+    public CheckTotals check(Consumer<CheckTotals.Problem> problems) {
+        CheckTotals totals = new CheckTotals(0, 0, 0, 0, 0);
+        for (JsonNode page : rest.allowing(AUDIT_PAGE_TIME).pages(ADMIN.to("check"))) {
+            page.required("problems").forEach(problem -> problems.accept(Json.as(CheckTotals.Problem.class, problem)));
+            totals = totals.plus(Json.as(CheckTotals.class, page));
+        }
+        return totals;
     }
 }

@@ -6,6 +6,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
+import io.tallyhouse.model.Failure;
+import java.time.DateTimeException;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +21,8 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 
@@ -31,7 +35,7 @@ public final class FileListing implements Iterable<ListedFile> {
 
     FileListing(Rest rest, Route route, Expression filter) {
         boolean all = filter.op() == Expression.Operation.TRUE;
-        pages = rest.pages(all ? route : route.with("filter", ExpressionParser.toJson(filter)));
+        pages = rest.pages(all ? route : route.with("filter", json(rest, route, filter)));
         JsonNode first = pages.iterator().next();
         snapshotId = first.required("snapshot-id").asLong();
         schema = SchemaParser.fromJson(first.required("schema"));
@@ -72,6 +76,17 @@ public final class FileListing implements Iterable<ListedFile> {
     /** Of data and delete files alike, as a commit that removes them names them. */
     public List<String> paths() {
         return stream().map(listed -> listed.file().location()).toList();
+    }
+
+    /** How a value is spelled depends on its column's type, so the filter is first bound to the present schema. */
+    private static String json(Rest rest, Route route, Expression filter) {
+        Schema schema =
+                SchemaParser.fromJson(rest.get(route.with("pageSize", 1)).required("schema"));
+        try {
+            return ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
+        } catch (ValidationException | DateTimeException unfit) {
+            throw Failure.INVALID.because("the filter does not fit the table: " + unfit.getMessage(), unfit);
+        }
     }
 
     private ListedFile parse(JsonNode json) {

@@ -12,7 +12,7 @@ public record Head(
         UUID tableUuid,
         long snapshotId,
         Schema schema,
-        PartitionSpec spec,
+        PartitionSpec partitionSpec,
         String location,
         int shard,
         long totalRecords,

@@ -10,7 +10,7 @@ import org.apache.iceberg.util.UUIDUtil;
 /** What a handle last saw of its table. A head shows only the current spec, and a load all of them. */
 record Layout(UUID uuid, String location, Schema schema, PartitionSpec spec, Map<Integer, PartitionSpec> specs) {
     static Layout of(Head head) {
-        PartitionSpec spec = head.spec();
+        PartitionSpec spec = head.partitionSpec();
         return new Layout(head.tableUuid(), head.location(), head.schema(), spec, Map.of(spec.specId(), spec));
     }
 

@@ -9,6 +9,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -141,7 +142,13 @@ public final class Table {
     /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
     public long commit(Commit commit) {
         JsonNode body = commit.toJson(uuid(), this::spec);
-        return snapshotId(rest.send("POST", route.to("commits"), body, Resend.WITH_KEY, commit.key()));
+        try {
+            return snapshotId(rest.send("POST", route.to("commits"), body, Resend.WITH_KEY, commit.key()));
+        } catch (RequestException failed) {
+            throw failed.failure() == Failure.UNKNOWN
+                    ? Failure.UNKNOWN.because(failed.getMessage() + " (request key " + commit.key() + ")", failed)
+                    : failed;
+        }
     }
 
     /** Makes a new snapshot with the files of a retained or tagged one, and returns its id. */
@@ -210,7 +217,8 @@ public final class Table {
         return Pin.start(rest, tenant.prefix(), rest.send("POST", route.to("pins"), body, Resend.FREELY), lease);
     }
 
-    private PartitionSpec spec(int specId) {
+    /** A present or past spec. */
+    public PartitionSpec spec(int specId) {
         PartitionSpec spec = layout.specs().get(specId);
         if (spec == null) {
             spec = load().spec(specId);

@@ -3,12 +3,18 @@ package io.tallyhouse.client.http;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.rest.RESTSerializers;
 
 /** JSON as Iceberg's REST protocol spells it, for its classes and for our records. */
@@ -21,9 +27,17 @@ public final class Json {
 
     static {
         RESTSerializers.registerAll(MAPPER);
+        MAPPER.registerModule(new SimpleModule().addSerializer(PartitionSpec.class, new SpecSerializer()));
     }
 
     private Json() {}
+
+    private static final class SpecSerializer extends JsonSerializer<PartitionSpec> {
+        @Override
+        public void serialize(PartitionSpec spec, JsonGenerator json, SerializerProvider provider) throws IOException {
+            PartitionSpecParser.toJson(spec, json);
+        }
+    }
 
     public static byte[] write(Object value) {
         try {

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Nodes implements AutoCloseable {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
-    private static final long SLOWEST_BYTES_PER_MS = 5_000;
 
     private final HttpClient http;
     private final Timeouts timeouts;
@@ -39,8 +38,7 @@ public final class Nodes implements AutoCloseable {
         if (closed) {
             throw Failure.INVALID.because("the client is closed");
         }
-        Duration transfer = Duration.ofMillis(exchange.transferBytes() / SLOWEST_BYTES_PER_MS);
-        return new Attempts(this, http, urls, exchange, timeouts.plus(transfer)).run();
+        return new Attempts(this, http, urls, exchange, timeouts.plus(exchange.work())).run();
     }
 
     URI first(List<URI> urls, @Nullable URI preferred) {

@@ -42,9 +42,11 @@ public final class Rest {
     private final Nodes nodes;
     private final List<URI> urls;
     private final Renewing<Token> tokens;
+    private final Duration work;
     private volatile @Nullable URI leader;
 
-    private Rest(Nodes nodes, List<URI> urls, Renewing<Token> tokens) {
+    private Rest(Nodes nodes, List<URI> urls, Renewing<Token> tokens, Duration work) {
+        this.work = work;
         this.nodes = nodes;
         this.urls = urls;
         this.tokens = tokens;
@@ -54,18 +56,24 @@ public final class Rest {
         if (token.isEmpty() || !token.chars().allMatch(character -> character > ' ' && character < 127)) {
             throw Failure.INVALID.because("a token is one word of printable ASCII");
         }
-        return new Rest(nodes, urls, new Renewing<>(() -> new Token(token, Duration.ofDays(365)), Token::life));
+        return new Rest(
+                nodes, urls, new Renewing<>(() -> new Token(token, Duration.ofDays(365)), Token::life), Duration.ZERO);
     }
 
     public static Rest withClientCredentials(Nodes nodes, List<URI> urls, String clientId, String clientSecret) {
         String form = RESTUtil.encodeFormData(
                 Map.of("grant_type", "client_credentials", "client_id", clientId, "client_secret", clientSecret));
-        return new Rest(nodes, urls, new Renewing<>(() -> fetchToken(nodes, urls, form), Token::life));
+        return new Rest(nodes, urls, new Renewing<>(() -> fetchToken(nodes, urls, form), Token::life), Duration.ZERO);
     }
 
     /** The same caller with no leader in mind, for another table. */
     public Rest fork() {
-        return new Rest(nodes, urls, tokens);
+        return allowing(work);
+    }
+
+    /** The same caller, for routes that take this long when all is well. */
+    public Rest allowing(Duration longWork) {
+        return new Rest(nodes, urls, tokens, longWork);
     }
 
     public Nodes nodes() {
@@ -141,7 +149,7 @@ public final class Rest {
                 urls,
                 new Exchange(
                         resend,
-                        json.length,
+                        work.plus(Exchange.timeToMove(json.length)),
                         leader,
                         node -> request.uri(URI.create(node + route.toString())).build(),
                         Rest::refusal));
@@ -152,7 +160,7 @@ public final class Rest {
     private static Token fetchToken(Nodes nodes, List<URI> urls, String form) {
         Exchange exchange = new Exchange(
                 Resend.FREELY,
-                0,
+                Duration.ZERO,
                 null,
                 node -> HttpRequest.newBuilder(node.resolve("/v1/oauth/tokens"))
                         .header("Content-Type", "application/x-www-form-urlencoded")

@@ -80,7 +80,7 @@ public final class Storage {
         StorageKeys current = keys.get();
         Exchange exchange = new Exchange(
                 Resend.FREELY,
-                bytes,
+                Exchange.timeToMove(bytes),
                 null,
                 endpoint -> {
                     URI object = URI.create(endpoint + route.path());

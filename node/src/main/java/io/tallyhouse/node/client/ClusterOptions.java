@@ -1,0 +1,111 @@
+package io.tallyhouse.node.client;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.node.local.ClusterFile;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** Where the cluster is, and the operator's token for it. Secrets are never arguments, which other users can see. */
+public final class ClusterOptions {
+    @Option(
+            names = "--dir",
+            scope = ScopeType.INHERIT,
+            paramLabel = "D",
+            description = "A local cluster's directory, as given to `up`. Or set TALLYHOUSE_DIR.")
+    @Nullable
+    Path directory;
+
+    @Option(
+            names = "--url",
+            scope = ScopeType.INHERIT,
+            split = ",",
+            paramLabel = "URL",
+            description = "The nodes of any cluster, with commas between. Or set TALLYHOUSE_URL.")
+    List<URI> urls = new ArrayList<>();
+
+    @Option(
+            names = "--admin-token-file",
+            scope = ScopeType.INHERIT,
+            paramLabel = "F",
+            description = "For an operator's commands without --dir. Or set TALLYHOUSE_ADMIN_TOKEN.")
+    @Nullable
+    Path adminTokenFile;
+
+    @Option(
+            names = "--timeout",
+            scope = ScopeType.INHERIT,
+            paramLabel = "SECONDS",
+            description = "How long each request keeps trying (default: 30).")
+    long timeoutSeconds = Timeouts.DEFAULT.total().toSeconds();
+
+    /** Whether the arguments themselves name a cluster. */
+    public boolean isGiven() {
+        return directory != null || !urls.isEmpty();
+    }
+
+    public List<URI> urls() throws IOException {
+        if (!urls.isEmpty()) {
+            return urls;
+        }
+        Optional<Path> local = directory();
+        if (local.isPresent()) {
+            return ClusterFile.read(local.get()).nodes().stream()
+                    .map(ClusterFile.Entry::url)
+                    .toList();
+        }
+        String listed =
+                variable("URL").orElseThrow(() -> Failure.INVALID.because("name a cluster with --dir or --url"));
+        return Splitter.on(',')
+                .trimResults()
+                .splitToStream(listed)
+                .map(URI::create)
+                .toList();
+    }
+
+    public String adminToken() throws IOException {
+        if (adminTokenFile != null) {
+            return Files.readString(adminTokenFile).strip();
+        }
+        Optional<Path> local = directory();
+        if (local.isPresent()) {
+            return ClusterFile.read(local.get()).adminToken();
+        }
+        return variable("ADMIN_TOKEN")
+                .orElseThrow(() -> Failure.INVALID.because(
+                        "give the admin token with --admin-token-file or TALLYHOUSE_ADMIN_TOKEN"));
+    }
+
+    Tallyhouse connect() throws IOException {
+        return Tallyhouse.connect(
+                urls(), new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)));
+    }
+
+    void asAdmin(Action<Admin> action) throws IOException, InterruptedException {
+        try (Tallyhouse house = connect()) {
+            action.run(house.admin(adminToken()));
+        }
+    }
+
+    /** The environment counts only when the arguments name no cluster, so one's secrets never go to another. */
+    Optional<Path> directory() {
+        return isGiven() ? Optional.ofNullable(directory) : variable("DIR").map(Path::of);
+    }
+
+    static Optional<String> variable(String name) {
+        return Optional.ofNullable(Strings.emptyToNull(System.getenv("TALLYHOUSE_" + name)));
+    }
+}

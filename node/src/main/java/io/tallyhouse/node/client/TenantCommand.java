@@ -1,0 +1,80 @@
+package io.tallyhouse.node.client;
+
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.TenantCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "tenant",
+        description = "Create, list and delete tenants, as the operator.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = {
+            "  tallyhouse tenant create acme --dir /tmp/warehouse",
+            "  tallyhouse tenant retention acme --max-snapshots 100 --dir /tmp/warehouse",
+            "  tallyhouse tenant delete acme --wait --dir /tmp/warehouse"
+        })
+public final class TenantCommand extends ClientCommand {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    @Mixin
+    ClusterOptions cluster;
+
+    @Command(description = "Create a tenant and print its secret, this once. With --dir, also save it there.")
+    void create(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
+        cluster.asAdmin(admin -> handOver(admin.createTenant(name)));
+    }
+
+    @Command(description = "List the tenants.")
+    void list() throws IOException, InterruptedException {
+        cluster.asAdmin(admin -> admin.tenants().forEach(this::print));
+    }
+
+    @Command(name = "new-secret", description = "Replace a tenant's secret.")
+    void newSecret(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
+        cluster.asAdmin(admin -> handOver(admin.replaceSecret(name)));
+    }
+
+    @Command(
+            description =
+                    "Set how long a tenant's tables keep snapshots. A limit that is left out goes back to its default.")
+    void retention(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--max-age-ms", paramLabel = "MS") @Nullable Long maxAgeMs,
+            @Option(names = "--min-snapshots", paramLabel = "N") @Nullable Long minSnapshots,
+            @Option(names = "--max-snapshots", paramLabel = "N") @Nullable Long maxSnapshots)
+            throws IOException, InterruptedException {
+        cluster.asAdmin(admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
+    }
+
+    @Command(description = "Delete a tenant with all its tables and files, for good.")
+    void delete(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--wait", description = "Return only when nothing of it is left.") boolean wait)
+            throws IOException, InterruptedException {
+        cluster.asAdmin(admin -> {
+            admin.deleteTenant(name);
+            while (wait && admin.tenant(name).isPresent()) {
+                Thread.sleep(POLL);
+            }
+        });
+    }
+
+    private void handOver(TenantCredentials credentials) throws IOException {
+        Optional<Path> directory = cluster.directory();
+        try {
+            print(credentials);
+        } finally {
+            if (directory.isPresent()) {
+                SavedCredentials.save(directory.get(), credentials);
+            }
+        }
+    }
+}
