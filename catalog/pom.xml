@@ -36,6 +36,15 @@
 
   <build>
     <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../model/src/main/protobuf</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
       <!-- Other modules' tests use this module's in-memory implementations and contract suites. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

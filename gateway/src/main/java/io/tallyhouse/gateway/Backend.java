@@ -1,8 +1,30 @@
 package io.tallyhouse.gateway;
 
 import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
 import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** What the routes work with. */
-public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock) {}
+public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock) {
+    /**
+     * Runs a call on the table that the request's path names; see {@link Names#onTable}. A {@code table-uuid} in the
+     * query keeps an old handle from reaching a table that has since taken the name.
+     */
+    public <T> T onTable(Request request, Function<TableRef, T> call) {
+        TableName name = request.tableName();
+        Optional<String> expected = request.query("table-uuid");
+        return home.names().onTable(request.tenant(), Kind.TABLE, name, table -> {
+            if (expected.isPresent()
+                    && !expected.get().equalsIgnoreCase(table.id().toString())) {
+                throw Kind.TABLE.missing(name);
+            }
+            return call.apply(table);
+        });
+    }
+}

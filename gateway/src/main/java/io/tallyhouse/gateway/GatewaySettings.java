@@ -9,7 +9,9 @@ public final class GatewaySettings {
     public static final Setting<Long> MAX_BODY_BYTES =
             Setting.bytes("http.max-body-bytes", 32 << 20, "The largest request body.");
     public static final Setting<Long> BUFFER_BYTES = Setting.bytes(
-            "http.buffer-bytes", 256 << 20, "Memory for requests in progress; one tenant may use half of it.");
+            "http.buffer-bytes",
+            512 << 20,
+            "Memory for requests in progress, each counted at four times its body. One tenant may use half.");
     public static final Setting<Duration> IDLE =
             Setting.seconds("http.idle-seconds", 300, "How long a connection may take to deliver its next request.");
     public static final Setting<Duration> TOKEN_LIFETIME =

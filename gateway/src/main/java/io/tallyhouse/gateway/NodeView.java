@@ -3,9 +3,9 @@ package io.tallyhouse.gateway;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.ClusterStatus;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.replication.Groups;
-import java.net.URI;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -22,12 +22,14 @@ public record NodeView(
         BooleanSupplier ready,
         Supplier<ClusterStatus> clusterStatus,
         Supplier<String> prometheusText) {
-    /** Where a shard's leader was last known to be. */
-    public Optional<URI> leaderUrl(int shard) {
-        return groups.leader(shard)
-                .flatMap(leader -> cluster.map().nodes().stream()
-                        .filter(node -> node.id().equals(leader))
-                        .map(ClusterNode::url)
-                        .findAny());
+    /** Tells the client where the table's leader was last known to be, so that its next request can go straight there. */
+    public Response namingLeader(TableId table, Response response) {
+        String leader = groups.leader(table.shard()).orElse("");
+        for (ClusterNode node : cluster.map().nodes()) {
+            if (node.id().equals(leader)) {
+                return response.header("Tallyhouse-Leader", node.url().toString());
+            }
+        }
+        return response;
     }
 }

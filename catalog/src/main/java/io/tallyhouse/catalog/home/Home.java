@@ -1,4 +1,89 @@
 package io.tallyhouse.catalog.home;
 
-/** Everything that the home shards keep, from any node. */
-public record Home(Names names) {}
+import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.model.Setting;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.Groups;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Everything that the home shards keep, from any node. Each shard must run a {@link HomeMachine}. */
+public final class Home implements AutoCloseable {
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
+
+    private final Tenants tenants;
+    private final Namespaces namespaces;
+    private final Names names;
+    private final Sweeper sweeper;
+    private final Duration requestKeyLifetime;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofVirtual().name("home-sweeper").factory());
+
+    Home(
+            Groups groups,
+            TableLifecycle lifecycle,
+            Supplier<List<Integer>> clusterShards,
+            Settings settings,
+            RandomGenerator random,
+            Consumer<Duration> pause) {
+        requestKeyLifetime =
+                settings.get(Setting.seconds("request-key.seconds", 3600, "How long a request key lasts."));
+        HomeShards shards = new HomeShards(groups, requestKeyLifetime);
+        Settler settler = new Settler(shards, lifecycle, pause);
+        TenantChores chores = new TenantChores(shards, lifecycle);
+        tenants = new Tenants(chores, clusterShards, random);
+        namespaces = new Namespaces(settler);
+        names = new HomeNames(settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)));
+        sweeper = new Sweeper(shards, settler, chores);
+    }
+
+    /** Also starts sweeping the shards that this node leads. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A sweep logs its own failures.
+    public static Home start(
+            Groups groups, TableLifecycle lifecycle, Supplier<List<Integer>> clusterShards, Settings settings) {
+        Home home = new Home(
+                groups,
+                lifecycle,
+                clusterShards,
+                settings,
+                new SecureRandom(),
+                wait -> LockSupport.parkNanos(wait.toNanos()));
+        long intervalMs = SWEEP_INTERVAL.toMillis();
+        home.timer.scheduleWithFixedDelay(home.sweeper::sweep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        return home;
+    }
+
+    public Tenants tenants() {
+        return tenants;
+    }
+
+    public Namespaces namespaces() {
+        return namespaces;
+    }
+
+    public Names names() {
+        return names;
+    }
+
+    /** How long a resend is sure to get the first answer. */
+    public Duration requestKeyLifetime() {
+        return requestKeyLifetime;
+    }
+
+    Sweeper sweeper() {
+        return sweeper;
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}

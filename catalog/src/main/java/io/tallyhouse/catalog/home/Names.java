@@ -22,7 +22,7 @@ public interface Names {
         VIEW;
 
         public RequestException missing(TableName name) {
-            String dotted = String.join(".", name.getNamespaceList()) + "." + name.getName();
+            String dotted = NameRules.dotted(name);
             return this == TABLE
                     ? Failure.NO_SUCH_TABLE.because("Table does not exist: " + dotted)
                     : Failure.NO_SUCH_VIEW.because("View does not exist: " + dotted);

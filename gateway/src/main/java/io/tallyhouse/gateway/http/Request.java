@@ -12,17 +12,21 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import java.io.UncheckedIOException;
+import java.time.DateTimeException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.jspecify.annotations.Nullable;
 
 /** One request, whole and authenticated. Every accessor refuses bad input with a message that names it. */
 public final class Request {
     private static final int MAX_KEY_CHARS = 128;
+    private static final Pattern UUID_FORM = Pattern.compile("[0-9a-fA-F-]{36}");
 
     private final @Nullable Tenant tenant;
     private final Map<String, String> encodedPath;
@@ -55,7 +59,7 @@ public final class Request {
                 | IndexOutOfBoundsException
                 | UnsupportedOperationException
                 | UncheckedIOException
-                | java.time.DateTimeException
+                | DateTimeException
                 | ValidationException complaint) {
             throw Failure.INVALID.because("invalid " + what + ": " + complaint.getMessage(), complaint);
         }
@@ -130,7 +134,7 @@ public final class Request {
                 throw Failure.INVALID.because("an Idempotency-Key has 1 to " + MAX_KEY_CHARS + " characters");
             }
             return RequestKey.newBuilder()
-                    .setKey(key)
+                    .setKey(UUID_FORM.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key)
                     .setFingerprint(
                             Hashing.farmHashFingerprint64().hashBytes(body).asLong())
                     .build();

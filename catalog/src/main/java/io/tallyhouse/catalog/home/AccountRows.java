@@ -1,0 +1,111 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.TableHandle;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A tenant's own row: its secret, its retention, and the ids and shards of its tables. */
+final class AccountRows {
+    private static final int ERASED_ROWS_PER_COMMAND = 1000;
+
+    private AccountRows() {}
+
+    static Account requireLive(int tenant, Rows rows) {
+        return get(tenant, rows)
+                .filter(account -> !account.getDeleted())
+                .orElseThrow(() -> Failure.FORBIDDEN.because("the tenant has been deleted"));
+    }
+
+    /** Leaves the account out if there is none. */
+    static HomeReply describe(int tenant, Rows rows) {
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        get(tenant, rows).ifPresent(reply::setAccount);
+        return reply.build();
+    }
+
+    /** Opens the account if need be. */
+    static HomeReply installSecret(int tenant, Account offered, WritableRows rows) {
+        Account account = get(tenant, rows).orElse(offered);
+        if (account.getDeleted() || account.getGeneration() > offered.getGeneration()) {
+            throw Failure.CONFLICT.because("another request has just changed tenant " + offered.getName());
+        }
+        return put(
+                        tenant,
+                        account.toBuilder()
+                                .setGeneration(offered.getGeneration())
+                                .setSecretSha256(offered.getSecretSha256()),
+                        rows)
+                .build();
+    }
+
+    static HomeReply setRetention(int tenant, Retention retention, LogPosition position, WritableRows rows) {
+        Account account = requireLive(tenant, rows);
+        ChoreRows.add(
+                Chore.newBuilder().setTenant(tenant).setSpreadRetention(true), ChoreRows.LEASE_MS, position, rows);
+        return put(
+                        tenant,
+                        account.toBuilder()
+                                .setRetention(retention)
+                                .setRetentionVersion(account.getRetentionVersion() + 1),
+                        rows)
+                .build();
+    }
+
+    /** Issues a table id. The account records the shard first, so retention and deletion are sure to reach it. */
+    static HomeReply allocate(int tenant, List<Integer> clusterShards, WritableRows rows) {
+        Account account = requireLive(tenant, rows);
+        List<Integer> shards =
+                ShardSubsets.grown(tenant, account.getShardsList(), account.getNamedTables(), clusterShards);
+        long serial = account.getNextSerial();
+        return put(
+                        tenant,
+                        account.toBuilder()
+                                .setNextSerial(serial + 1)
+                                .clearShards()
+                                .addAllShards(shards),
+                        rows)
+                .setTable(TableHandle.newBuilder()
+                        .setShard(shards.get(Math.floorMod(serial, shards.size())))
+                        .setSerial(serial))
+                .build();
+    }
+
+    static void countNamedTables(int tenant, int change, WritableRows rows) {
+        Account account = get(tenant, rows).orElseThrow();
+        put(tenant, account.toBuilder().setNamedTables(account.getNamedTables() + change), rows);
+    }
+
+    /** Closes the account for good, and removes some of the tenant's other rows. */
+    static HomeReply erase(int tenant, WritableRows rows) {
+        List<byte[]> keys = new ArrayList<>();
+        try (Rows.Cursor cursor = rows.scan(HomeKeys.contentsStart(tenant), HomeKeys.contentsEnd(tenant))) {
+            for (; cursor.valid() && keys.size() < ERASED_ROWS_PER_COMMAND; cursor.next()) {
+                keys.add(cursor.key());
+            }
+        }
+        keys.forEach(rows::delete);
+        List<Integer> shards = get(tenant, rows).map(Account::getShardsList).orElse(List.of());
+        return put(tenant, Account.newBuilder().setDeleted(true).addAllShards(shards), rows)
+                .setMore(keys.size() == ERASED_ROWS_PER_COMMAND)
+                .build();
+    }
+
+    static Optional<Account> get(int tenant, Rows rows) {
+        return HomeRows.get(rows, HomeKeys.account(tenant), Account.parser());
+    }
+
+    private static HomeReply.Builder put(int tenant, Account.Builder changed, WritableRows rows) {
+        Account account = changed.build();
+        rows.put(HomeKeys.account(tenant), account.toByteArray());
+        return HomeReply.newBuilder().setAccount(account);
+    }
+}

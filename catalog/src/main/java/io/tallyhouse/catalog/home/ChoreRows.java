@@ -1,0 +1,74 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.ChoreId;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A home shard's unfinished work, in the order that it falls due, so that the sweeper never scans anything else. */
+final class ChoreRows {
+    /** How long a chore is left to whoever has it before it is offered again. */
+    static final long LEASE_MS = 5000;
+
+    private static final int MAX_CLAIMED = 128;
+
+    private ChoreRows() {}
+
+    static ChoreId id(long delayMs, LogPosition position) {
+        return ChoreId.newBuilder()
+                .setDueMs(position.logTimeMs() + delayMs)
+                .setLogIndex(position.index())
+                .build();
+    }
+
+    /** A command may add one. */
+    static void add(Chore.Builder chore, long delayMs, LogPosition position, WritableRows rows) {
+        put(chore.setId(id(delayMs, position)).build(), rows);
+    }
+
+    static HomeReply anyDue(LogPosition position, Rows rows) {
+        return HomeReply.newBuilder().setMore(!due(1, position, rows).isEmpty()).build();
+    }
+
+    /** Does the due chores that need no other shard, and leases out the rest. */
+    static HomeReply claim(LogPosition position, WritableRows rows) {
+        List<Chore> due = due(MAX_CLAIMED, position, rows);
+        HomeReply.Builder reply = HomeReply.newBuilder().setMore(due.size() == MAX_CLAIMED);
+        for (Chore chore : due) {
+            finish(chore.getId(), rows);
+            if (chore.hasForgetKey()) {
+                rows.delete(HomeKeys.requestKey(chore.getTenant(), chore.getForgetKey()));
+            } else if (!chore.hasSettle() || NameRows.isPending(chore.getSettle(), rows)) {
+                Chore leased = chore.toBuilder()
+                        .setId(chore.getId().toBuilder().setDueMs(position.logTimeMs() + LEASE_MS))
+                        .build();
+                put(leased, rows);
+                reply.addChores(leased);
+            }
+        }
+        return reply.build();
+    }
+
+    static HomeReply finish(ChoreId id, WritableRows rows) {
+        rows.delete(HomeKeys.chore(id));
+        return HomeReply.getDefaultInstance();
+    }
+
+    private static List<Chore> due(int limit, LogPosition position, Rows rows) {
+        List<Chore> due = new ArrayList<>();
+        try (Rows.Cursor cursor = rows.scan(HomeKeys.chore(0, 0), HomeKeys.chore(position.logTimeMs() + 1, 0))) {
+            for (; cursor.valid() && due.size() < limit; cursor.next()) {
+                due.add(HomeRows.parse(Chore.parser(), cursor.value()));
+            }
+        }
+        return due;
+    }
+
+    private static void put(Chore chore, WritableRows rows) {
+        rows.put(HomeKeys.chore(chore.getId()), chore.toByteArray());
+    }
+}

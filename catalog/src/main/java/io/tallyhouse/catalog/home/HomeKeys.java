@@ -1,0 +1,100 @@
+package io.tallyhouse.catalog.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.home.proto.ChoreId;
+import io.tallyhouse.model.catalog.TableName;
+import java.util.List;
+
+/**
+ * The layout of a home shard's rows: tenant id, one byte for the kind, then the rest. A shard's own rows are those of
+ * tenant zero. Names hold no zero byte, so one ends each level, and the children of a namespace are one range.
+ */
+final class HomeKeys {
+    private static final int SHARD_WIDE = 0;
+
+    private static final int ACCOUNT = 0x80;
+    private static final int NAMESPACE = 0x81;
+    private static final int TABLE_NAME = 0x82;
+    private static final int VIEW_NAME = 0x83;
+    private static final int REQUEST_KEY = 0x84;
+
+    private static final int LAST_TENANT = 0xC0;
+    private static final int REGISTRATION = 0xC1;
+    private static final int CHORE = 0xC2;
+
+    private HomeKeys() {}
+
+    static byte[] account(int tenant) {
+        return start(tenant, ACCOUNT);
+    }
+
+    /** With {@link #contentsEnd}, bounds all of a tenant's rows but its account. */
+    static byte[] contentsStart(int tenant) {
+        return start(tenant, ACCOUNT + 1);
+    }
+
+    static byte[] contentsEnd(int tenant) {
+        return start(tenant, LAST_TENANT);
+    }
+
+    static byte[] namespacesIn(int tenant, List<String> parent) {
+        return within(start(tenant, NAMESPACE), parent);
+    }
+
+    static byte[] namespace(int tenant, List<String> levels) {
+        return append(namespacesIn(tenant, levels.subList(0, levels.size() - 1)), levels.getLast());
+    }
+
+    static byte[] namesIn(int tenant, boolean views, List<String> namespace) {
+        return within(start(tenant, views ? VIEW_NAME : TABLE_NAME), namespace);
+    }
+
+    static byte[] name(int tenant, boolean view, TableName name) {
+        return append(namesIn(tenant, view, name.getNamespaceList()), name.getName());
+    }
+
+    static byte[] requestKey(int tenant, String key) {
+        return append(start(tenant, REQUEST_KEY), key);
+    }
+
+    static byte[] lastTenant() {
+        return start(SHARD_WIDE, LAST_TENANT);
+    }
+
+    static byte[] registrations() {
+        return start(SHARD_WIDE, REGISTRATION);
+    }
+
+    static byte[] chore(ChoreId id) {
+        return chore(id.getDueMs(), id.getLogIndex());
+    }
+
+    static byte[] chore(long dueMs, long logIndex) {
+        return Bytes.concat(start(SHARD_WIDE, CHORE), Longs.toByteArray(dueMs), Longs.toByteArray(logIndex));
+    }
+
+    static byte[] append(byte[] prefix, String name) {
+        return Bytes.concat(prefix, name.getBytes(UTF_8));
+    }
+
+    /** Above every name under the prefix, since UTF-8 has no byte 0xFF. */
+    static byte[] endOfNames(byte[] prefix) {
+        return Bytes.concat(prefix, new byte[] {(byte) 0xFF});
+    }
+
+    private static byte[] start(int tenant, int kind) {
+        return Bytes.concat(Ints.toByteArray(tenant), new byte[] {(byte) kind});
+    }
+
+    private static byte[] within(byte[] start, List<String> levels) {
+        byte[] key = Bytes.concat(start, new byte[] {(byte) levels.size()});
+        for (String level : levels) {
+            key = append(key, level + '\0');
+        }
+        return key;
+    }
+}

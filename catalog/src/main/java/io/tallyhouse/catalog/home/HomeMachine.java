@@ -1,0 +1,90 @@
+package io.tallyhouse.catalog.home;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
+import java.util.function.Supplier;
+
+/**
+ * The home half of a shard: tenants, their secrets and their names. A command refuses by throwing, which it must do
+ * before its first write.
+ */
+public final class HomeMachine implements StateMachine {
+    @Override
+    public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
+        HomeCommand command = HomeRows.parse(HomeCommand.parser(), encoded.toByteArray());
+        return reply(() -> KeyRows.firstAnswer(command, position, rows).orElseGet(() -> run(command, position, rows)));
+    }
+
+    @Override
+    public ByteString query(ByteString encoded, LogPosition position, Rows rows) {
+        HomeQuery query = HomeRows.parse(HomeQuery.parser(), encoded.toByteArray());
+        return reply(() -> answer(query, position, rows));
+    }
+
+    private static HomeReply run(HomeCommand command, LogPosition position, WritableRows rows) {
+        int tenant = command.getTenant();
+        return switch (command.getActionCase()) {
+            case REGISTER -> RegistryRows.register(command.getRegister(), rows);
+            case REPLACE_SECRET -> RegistryRows.replaceSecret(command.getReplaceSecret(), rows);
+            case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);
+            case START_DELETION -> RegistryRows.startDeletion(command.getStartDeletion(), position, rows);
+            case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
+            case INSTALL_SECRET -> AccountRows.installSecret(tenant, command.getInstallSecret(), rows);
+            case SET_RETENTION -> AccountRows.setRetention(tenant, command.getSetRetention(), position, rows);
+            case ERASE -> AccountRows.erase(tenant, rows);
+            case ALLOCATE -> AccountRows.allocate(tenant, command.getAllocate().getShardsList(), rows);
+            case CREATE_NAMESPACE ->
+                KeyRows.remember(
+                        command, NamespaceRows.create(tenant, command.getCreateNamespace(), rows), position, rows);
+            case UPDATE_NAMESPACE ->
+                KeyRows.remember(
+                        command, NamespaceRows.update(tenant, command.getUpdateNamespace(), rows), position, rows);
+            case DROP_NAMESPACE ->
+                KeyRows.remember(command, NamespaceRows.drop(tenant, command.getDropNamespace(), rows), position, rows);
+            case RESERVE -> NameRows.reserve(command, position, rows);
+            case SETTLE -> NameRows.settle(command, position, rows);
+            case CLAIM_CHORES -> ChoreRows.claim(position, rows);
+            case FINISH_CHORE -> ChoreRows.finish(command.getFinishChore(), rows);
+            // A replica that is too old for a command must halt, not go on without it.
+            case ACTION_NOT_SET -> throw new IllegalStateException("unknown home shard command");
+        };
+    }
+
+    private static HomeReply answer(HomeQuery query, LogPosition position, Rows rows) {
+        int tenant = query.getTenant();
+        return switch (query.getQuestionCase()) {
+            case REGISTRATION -> RegistryRows.describe(query.getRegistration(), rows);
+            case REGISTRATIONS -> RegistryRows.list(query.getRegistrations(), rows);
+            case ACCOUNT -> AccountRows.describe(tenant, rows);
+            case NAMESPACE ->
+                NamespaceRows.describe(tenant, query.getNamespace().getNamespaceList(), rows);
+            case NAMESPACES -> NamespaceRows.list(tenant, query.getNamespaces(), rows);
+            case REHEARSE ->
+                KeyRows.firstAnswer(query.getRehearse(), position, rows)
+                        .orElseGet(() -> NameRows.check(query.getRehearse().getReserve(), rows));
+            case NAME -> NameRows.find(tenant, query.getName(), rows);
+            case NAMES -> NameRows.list(tenant, query.getNames(), rows);
+            case CHORES_DUE -> ChoreRows.anyDue(position, rows);
+            case QUESTION_NOT_SET -> throw new IllegalStateException("unknown home shard query");
+        };
+    }
+
+    private static ByteString reply(Supplier<HomeReply> work) {
+        try {
+            return work.get().toByteString();
+        } catch (RequestException refusal) {
+            return HomeReply.newBuilder()
+                    .setFailure(refusal.failure().name())
+                    .setMessage(refusal.getMessage())
+                    .build()
+                    .toByteString();
+        }
+    }
+}

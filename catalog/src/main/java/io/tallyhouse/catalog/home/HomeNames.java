@@ -1,0 +1,190 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.home.NameChanges.Step;
+import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.Allocation;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.NameChange;
+import io.tallyhouse.catalog.home.proto.NameLookup;
+import io.tallyhouse.catalog.home.proto.NameRow;
+import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Names} on the home shards. */
+final class HomeNames implements Names {
+    private final HomeShards shards;
+    private final TableLifecycle lifecycle;
+    private final Settler settler;
+    private final NameChanges changes;
+    private final Supplier<List<Integer>> clusterShards;
+    private final NameCache cache;
+
+    HomeNames(Settler settler, Supplier<List<Integer>> clusterShards, NameCache cache) {
+        this.shards = settler.shards();
+        this.lifecycle = settler.lifecycle();
+        this.settler = settler;
+        this.changes = new NameChanges(shards, lifecycle, settler);
+        this.clusterShards = clusterShards;
+        this.cache = cache;
+    }
+
+    @Override
+    public Optional<TableId> find(Tenant tenant, Kind kind, TableName name) {
+        NameRules.check(name);
+        NameLookup.Builder lookup = NameLookup.newBuilder().setName(name).setIsView(kind == Kind.VIEW);
+        return shards.query(tenant, HomeQuery.newBuilder().setName(lookup)).getNameRowsList().stream()
+                .filter(row -> !row.hasPending()
+                        || settler.presentName(tenant.homeShard(), row.getPending())
+                                .equals(Optional.of(name)))
+                .map(row -> Settler.table(tenant.id(), row.getTable()))
+                .findAny();
+    }
+
+    @Override
+    public <T> T onTable(Tenant tenant, Kind kind, TableName name, Function<TableRef, T> call) {
+        return cache.onTable(tenant, kind, name, () -> find(tenant, kind, name), call);
+    }
+
+    @Override
+    public TableId create(
+            Tenant tenant,
+            Kind kind,
+            TableName name,
+            Function<TableId, DefinitionChange> definition,
+            Optional<RequestKey> key) {
+        return changes.run(tenant, reservation(tenant, kind, null, name, key), _ -> {
+            TableId table = allocate(tenant);
+            DefinitionChange first = definition.apply(table);
+            return new Step(
+                    table,
+                    change -> lifecycle.create(
+                            table, Optional.of(name), kind == Kind.VIEW, first, change.getDeadlineMs()));
+        });
+    }
+
+    @Override
+    public TableId stage(Tenant tenant, TableName intended, Function<TableId, DefinitionChange> definition) {
+        changes.rehearse(tenant, reservation(tenant, Kind.TABLE, null, intended, Optional.empty()));
+        TableId table = allocate(tenant);
+        DefinitionChange first = definition.apply(table);
+        long deadlineMs = lifecycle.naming(table).logTimeMs() + Settler.STEP_DEADLINE.toMillis();
+        lifecycle.create(table, Optional.empty(), false, first, deadlineMs);
+        return table;
+    }
+
+    @Override
+    public void publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key) {
+        if (staged.tenant() != tenant.id()) {
+            throw Kind.TABLE.missing(name);
+        }
+        changes.run(tenant, reservation(tenant, Kind.TABLE, null, name, key), _ -> {
+            // It may just have been named by an earlier request with this key, whose answer then stands.
+            if (lifecycle.naming(staged).version() != 0
+                    && !changes.rehearse(tenant, reservation(tenant, Kind.TABLE, null, name, key))
+                            .getReplayed()) {
+                throw Failure.CONFLICT.because("table " + staged + " is no longer staged");
+            }
+            return renaming(staged);
+        });
+    }
+
+    @Override
+    public void rename(Tenant tenant, Kind kind, TableName from, TableName to, Optional<RequestKey> key) {
+        changes.run(
+                tenant,
+                reservation(tenant, kind, from, to, key),
+                source -> renaming(Settler.table(tenant.id(), source)));
+    }
+
+    @Override
+    public void drop(Tenant tenant, Kind kind, TableName name, Optional<RequestKey> key) {
+        changes.run(tenant, reservation(tenant, kind, name, null, key), source -> {
+            TableId table = Settler.table(tenant.id(), source);
+            return new Step(table, change -> lifecycle.drop(table, change.getNameVersion(), change.getDeadlineMs()));
+        });
+    }
+
+    @Override
+    public Page<String> list(Tenant tenant, Kind kind, List<String> namespace, String after, int limit) {
+        NameRules.checkNamespace(namespace);
+        Listing.Builder listing = Listing.newBuilder()
+                .addAllNamespace(namespace)
+                .setViews(kind == Kind.VIEW)
+                .setAfter(after)
+                .setLimit(limit);
+        HomeReply listed = shards.query(tenant, HomeQuery.newBuilder().setNames(listing));
+        // One answer a change, so that a page never shows a table under both of its names.
+        Map<NameChange, Optional<TableName>> presentNames = new HashMap<>();
+        List<String> names = new ArrayList<>();
+        for (int i = 0; i < listed.getNamesCount(); i++) {
+            NameRow row = listed.getNameRows(i);
+            TableName name = TableName.newBuilder()
+                    .addAllNamespace(namespace)
+                    .setName(listed.getNames(i))
+                    .build();
+            if (!row.hasPending()
+                    || presentNames
+                            .computeIfAbsent(
+                                    row.getPending(), change -> settler.presentName(tenant.homeShard(), change))
+                            .equals(Optional.of(name))) {
+                names.add(name.getName());
+            }
+        }
+        return HomeShards.page(names, listed);
+    }
+
+    private Step renaming(TableId table) {
+        return new Step(
+                table,
+                change -> lifecycle.rename(table, change.getNameVersion(), change.getTo(), change.getDeadlineMs()));
+    }
+
+    /** A new id, on a shard that knows the tenant's retention before the table can expire anything. */
+    private TableId allocate(Tenant tenant) {
+        return NameChanges.changingNothing(() -> {
+            HomeReply reply = shards.propose(
+                    tenant.homeShard(),
+                    HomeCommand.newBuilder()
+                            .setTenant(tenant.id())
+                            .setAllocate(Allocation.newBuilder().addAllShards(clusterShards.get())));
+            TableId table = Settler.table(tenant.id(), reply.getTable());
+            Account account = reply.getAccount();
+            if (account.getRetentionVersion() > 0) {
+                lifecycle.setTenantRetention(
+                        table.shard(), tenant.id(), account.getRetentionVersion(), account.getRetention());
+            }
+            return table;
+        });
+    }
+
+    private static HomeCommand.Builder reservation(
+            Tenant tenant, Kind kind, @Nullable TableName from, @Nullable TableName to, Optional<RequestKey> key) {
+        NameChange.Builder change =
+                NameChange.newBuilder().setTenant(tenant.id()).setIsView(kind == Kind.VIEW);
+        if (from != null) {
+            NameRules.check(from);
+            change.setFrom(from);
+        }
+        if (to != null) {
+            NameRules.check(to);
+            change.setTo(to);
+        }
+        return HomeShards.command(tenant, key, "name", change.build()).setReserve(change);
+    }
+}

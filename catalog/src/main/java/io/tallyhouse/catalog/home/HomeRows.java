@@ -1,0 +1,53 @@
+package io.tallyhouse.catalog.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.replication.Rows;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** Typed reads of a home shard's rows. */
+final class HomeRows {
+    private HomeRows() {}
+
+    static <T> Optional<T> get(Rows rows, byte[] key, Parser<T> parser) {
+        byte[] value = rows.get(key);
+        return value == null ? Optional.empty() : Optional.of(parse(parser, value));
+    }
+
+    /**
+     * Visits one page of the names under a prefix.
+     *
+     * @return whether more follow
+     */
+    static boolean page(Rows rows, byte[] prefix, Listing listing, BiConsumer<String, byte[]> visitor) {
+        byte[] from = HomeKeys.append(prefix, listing.getAfter() + '\0');
+        try (Rows.Cursor cursor = rows.scan(from, HomeKeys.endOfNames(prefix))) {
+            int limit = Math.clamp(listing.getLimit(), 1, Page.MAX_ITEMS);
+            for (int count = 0; count < limit && cursor.valid(); count++) {
+                byte[] key = cursor.key();
+                visitor.accept(new String(key, prefix.length, key.length - prefix.length, UTF_8), cursor.value());
+                cursor.next();
+            }
+            return cursor.valid();
+        }
+    }
+
+    /** The value of the first name under a prefix. */
+    static Optional<byte[]> first(Rows rows, byte[] prefix) {
+        try (Rows.Cursor cursor = rows.scan(prefix, HomeKeys.endOfNames(prefix))) {
+            return cursor.valid() ? Optional.of(cursor.value()) : Optional.empty();
+        }
+    }
+
+    static <T> T parse(Parser<T> parser, byte[] bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException damage) {
+            throw new IllegalStateException("a home shard's row or message is damaged", damage);
+        }
+    }
+}

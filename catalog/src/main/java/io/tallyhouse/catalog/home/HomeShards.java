@@ -1,0 +1,77 @@
+package io.tallyhouse.catalog.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.Groups;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends commands and queries to home shards, and throws their refusals. */
+record HomeShards(Groups groups, Duration keyLifetime) {
+    /** The shard that also holds the registry of tenants. */
+    static final int REGISTRY = 1;
+
+    /**
+     * Starts a command for a tenant. The verb and subject join the key's fingerprint, since the body of a request, as
+     * of a drop, need not say what is done to what.
+     */
+    static HomeCommand.Builder command(Tenant tenant, Optional<RequestKey> key, String verb, MessageLite subject) {
+        HomeCommand.Builder command = HomeCommand.newBuilder().setTenant(tenant.id());
+        key.ifPresent(given -> {
+            Hasher fingerprint = Hashing.farmHashFingerprint64()
+                    .newHasher()
+                    .putLong(given.getFingerprint())
+                    .putString(verb, UTF_8)
+                    .putBytes(subject.toByteArray());
+            command.setKey(given.toBuilder().setFingerprint(fingerprint.hash().asLong()));
+        });
+        return command;
+    }
+
+    HomeReply propose(int shard, HomeCommand.Builder command) {
+        return await(groups.propose(
+                shard, ShardSection.HOME.address(complete(command).toByteString())));
+    }
+
+    HomeReply rehearse(int shard, HomeCommand.Builder command) {
+        return query(shard, HomeQuery.newBuilder().setRehearse(complete(command)));
+    }
+
+    HomeReply query(Tenant tenant, HomeQuery.Builder query) {
+        return query(tenant.homeShard(), query.setTenant(tenant.id()));
+    }
+
+    HomeReply query(int shard, HomeQuery.Builder query) {
+        return await(groups.query(shard, ShardSection.HOME.address(query.build().toByteString())));
+    }
+
+    static <T> Page<T> page(List<T> items, HomeReply listed) {
+        return new Page<>(
+                items, listed.getMore() ? Optional.of(listed.getNamesList().getLast()) : Optional.empty());
+    }
+
+    private HomeCommand complete(HomeCommand.Builder command) {
+        return command.setKeyLifetimeMs(keyLifetime.toMillis()).build();
+    }
+
+    private static HomeReply await(CompletableFuture<ByteString> sent) {
+        HomeReply reply = HomeRows.parse(HomeReply.parser(), Futures.await(sent).toByteArray());
+        if (!reply.getFailure().isEmpty()) {
+            throw Failure.valueOf(reply.getFailure()).because(reply.getMessage());
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,86 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.KeyRow;
+import io.tallyhouse.catalog.home.proto.NameChange;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+
+/** The request keys of changes to names and namespaces. Only a change that was applied uses its key up. */
+final class KeyRows {
+    /** A key is kept this much longer than promised, so a client's fast clock cannot make a forgotten one look new. */
+    private static final long CLOCK_MARGIN_MS = Duration.ofMinutes(10).toMillis();
+
+    private KeyRows() {}
+
+    static Optional<HomeReply> firstAnswer(HomeCommand command, LogPosition position, Rows rows) {
+        if (!command.hasKey()) {
+            return Optional.empty();
+        }
+        RequestKey key = command.getKey();
+        Optional<KeyRow> known =
+                HomeRows.get(rows, HomeKeys.requestKey(command.getTenant(), key.getKey()), KeyRow.parser());
+        if (known.isEmpty() && madeBefore(key.getKey(), position.wallTimeMs() - command.getKeyLifetimeMs())) {
+            throw Failure.EXPIRED.because("request key " + key.getKey() + " is too old to tell whether it was used");
+        }
+        if (known.filter(row -> row.getFingerprint() != key.getFingerprint()).isPresent()) {
+            throw Failure.INVALID.because("request key " + key.getKey() + " was used for a different request");
+        }
+        return known.map(KeyRow::getReply);
+    }
+
+    /** Records the reply to a command that is complete in itself, and passes it on. */
+    static HomeReply remember(HomeCommand command, HomeReply reply, LogPosition position, WritableRows rows) {
+        if (command.hasKey() && !reply.hasBlocker()) {
+            answer(command, command.getKey(), reply.toBuilder(), position, rows);
+        }
+        return reply;
+    }
+
+    static void start(NameChange change, WritableRows rows) {
+        if (change.hasKey()) {
+            put(change.getTenant(), change.getKey(), NameRows.blockedBy(change), rows);
+        }
+    }
+
+    static void settle(HomeCommand command, LogPosition position, WritableRows rows) {
+        NameChange change = command.getSettle().getChange();
+        if (change.hasKey() && command.getSettle().getApplied()) {
+            answer(command, change.getKey(), HomeReply.newBuilder().setTable(change.getTable()), position, rows);
+        } else if (change.hasKey()) {
+            rows.delete(HomeKeys.requestKey(change.getTenant(), change.getKey().getKey()));
+        }
+    }
+
+    private static void answer(
+            HomeCommand command, RequestKey key, HomeReply.Builder reply, LogPosition position, WritableRows rows) {
+        put(command.getTenant(), key, reply.setReplayed(true).build(), rows);
+        Chore.Builder forget = Chore.newBuilder().setTenant(command.getTenant()).setForgetKey(key.getKey());
+        ChoreRows.add(forget, command.getKeyLifetimeMs() + CLOCK_MARGIN_MS, position, rows);
+    }
+
+    private static void put(int tenant, RequestKey key, HomeReply reply, WritableRows rows) {
+        KeyRow row = KeyRow.newBuilder()
+                .setFingerprint(key.getFingerprint())
+                .setReply(reply)
+                .build();
+        rows.put(HomeKeys.requestKey(tenant, key.getKey()), row.toByteArray());
+    }
+
+    private static boolean madeBefore(String key, long wallTimeMs) {
+        try {
+            UUID uuid = UUID.fromString(key);
+            return uuid.version() == 7 && uuid.getMostSignificantBits() >>> 16 < wallTimeMs;
+        } catch (IllegalArgumentException notUuid) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.tallyhouse.catalog.home;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Which table last had each name. It is only a guess: the table's shard checks the name on every call. */
+final class NameCache {
+    private static final int ENTRY_OVERHEAD_BYTES = 320;
+
+    private record Key(int tenant, Kind kind, TableName name) {}
+
+    private final Cache<Key, TableId> tables;
+
+    NameCache(long maxBytes) {
+        tables = Caffeine.newBuilder()
+                .maximumWeight(maxBytes)
+                .weigher((Key key, TableId table) ->
+                        ENTRY_OVERHEAD_BYTES + 2 * key.name().getSerializedSize())
+                .build();
+    }
+
+    <T> T onTable(
+            Tenant tenant, Kind kind, TableName name, Supplier<Optional<TableId>> find, Function<TableRef, T> call) {
+        Key key = new Key(tenant.id(), kind, name);
+        TableId guess = tables.getIfPresent(key);
+        if (guess != null) {
+            try {
+                return call.apply(new TableRef(guess, name));
+            } catch (RequestException refusal) {
+                forgetOrThrow(key, refusal);
+            }
+        }
+        TableId table = find.get().orElseThrow(() -> kind.missing(name));
+        tables.put(key, table);
+        try {
+            return call.apply(new TableRef(table, name));
+        } catch (RequestException refusal) {
+            forgetOrThrow(key, refusal);
+            // It lost the name during this request, so there was a moment when no table had it.
+            throw kind.missing(name);
+        }
+    }
+
+    private void forgetOrThrow(Key key, RequestException refusal) {
+        if (refusal.failure() != Failure.NO_SUCH_TABLE) {
+            throw refusal;
+        }
+        tables.invalidate(key);
+    }
+}

@@ -1,0 +1,157 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.NameChange;
+import io.tallyhouse.catalog.home.proto.NameLookup;
+import io.tallyhouse.catalog.home.proto.NameRow;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.util.Optional;
+
+/** The home shard's half of create, rename and drop: reserving names before the change, and settling them after. */
+final class NameRows {
+    private NameRows() {}
+
+    /** Refuses the change, or replies with what blocks it, or with the table that has its old name, if any. */
+    static HomeReply check(NameChange change, Rows rows) {
+        int tenant = change.getTenant();
+        AccountRows.requireLive(tenant, rows);
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        if (change.hasFrom()) {
+            NameRow source = get(tenant, change.getIsView(), change.getFrom(), rows)
+                    .orElseThrow(() -> (change.getIsView() ? Kind.VIEW : Kind.TABLE).missing(change.getFrom()));
+            if (source.hasPending()) {
+                return blockedBy(source.getPending());
+            }
+            reply.setTable(source.getTable());
+        }
+        if (change.hasTo()) {
+            NamespaceRows.require(tenant, change.getTo().getNamespaceList(), rows);
+            for (boolean view : new boolean[] {false, true}) {
+                Optional<NameRow> holder = get(tenant, view, change.getTo(), rows);
+                if (holder.filter(NameRow::hasPending).isPresent()) {
+                    return blockedBy(holder.get().getPending());
+                } else if (holder.isPresent()) {
+                    throw taken(change, view);
+                }
+            }
+        }
+        return reply.build();
+    }
+
+    /** Reserves nothing if it is blocked, or if the old name has passed to another table. */
+    static HomeReply reserve(HomeCommand command, LogPosition position, WritableRows rows) {
+        NameChange wanted = command.getReserve();
+        HomeReply checked = check(wanted, rows);
+        if (checked.hasBlocker() || (wanted.hasFrom() && !checked.getTable().equals(wanted.getTable()))) {
+            return checked;
+        }
+        NameChange.Builder numbered = wanted.toBuilder().setId(ChoreRows.id(ChoreRows.LEASE_MS, position));
+        NameChange change = (command.hasKey() ? numbered.setKey(command.getKey()) : numbered).build();
+        NameRow row = NameRow.newBuilder()
+                .setTable(change.getTable())
+                .setPending(change)
+                .build();
+        if (change.hasFrom()) {
+            rows.put(key(change, change.getFrom()), row.toByteArray());
+        }
+        if (change.hasTo()) {
+            rows.put(key(change, change.getTo()), row.toByteArray());
+        }
+        KeyRows.start(change, rows);
+        ChoreRows.add(
+                Chore.newBuilder().setTenant(change.getTenant()).setSettle(change), ChoreRows.LEASE_MS, position, rows);
+        return HomeReply.newBuilder().setReserved(change).build();
+    }
+
+    /** Only the first settlement of a change counts: a later one may have judged by what has happened since. */
+    static HomeReply settle(HomeCommand command, LogPosition position, WritableRows rows) {
+        NameChange change = command.getSettle().getChange();
+        boolean applied = command.getSettle().getApplied();
+        if (isPending(change, rows)) {
+            if (change.hasFrom()) {
+                settleName(change, change.getFrom(), !applied, rows);
+            }
+            if (change.hasTo()) {
+                settleName(change, change.getTo(), applied, rows);
+            }
+            if (applied && change.hasFrom() != change.hasTo()) {
+                AccountRows.countNamedTables(change.getTenant(), change.hasTo() ? 1 : -1, rows);
+            }
+            KeyRows.settle(command, position, rows);
+            ChoreRows.finish(change.getId(), rows);
+        }
+        return HomeReply.getDefaultInstance();
+    }
+
+    static boolean isPending(NameChange change, Rows rows) {
+        TableName name = change.hasTo() ? change.getTo() : change.getFrom();
+        return AccountRows.get(change.getTenant(), rows)
+                        .filter(Account::getDeleted)
+                        .isEmpty()
+                && get(change.getTenant(), change.getIsView(), name, rows)
+                        .filter(row -> row.getPending().getId().equals(change.getId()))
+                        .isPresent();
+    }
+
+    static HomeReply find(int tenant, NameLookup lookup, Rows rows) {
+        AccountRows.requireLive(tenant, rows);
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        get(tenant, lookup.getIsView(), lookup.getName(), rows).ifPresent(reply::addNameRows);
+        return reply.build();
+    }
+
+    static HomeReply list(int tenant, Listing listing, Rows rows) {
+        NamespaceRows.require(tenant, listing.getNamespaceList(), rows);
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        boolean more = HomeRows.page(
+                rows,
+                HomeKeys.namesIn(tenant, listing.getViews(), listing.getNamespaceList()),
+                listing,
+                (name, value) -> reply.addNames(name).addNameRows(HomeRows.parse(NameRow.parser(), value)));
+        return reply.setMore(more).build();
+    }
+
+    static HomeReply blockedBy(NameChange pending) {
+        return HomeReply.newBuilder().setBlocker(pending).build();
+    }
+
+    private static void settleName(NameChange change, TableName name, boolean held, WritableRows rows) {
+        if (held) {
+            rows.put(
+                    key(change, name),
+                    NameRow.newBuilder().setTable(change.getTable()).build().toByteArray());
+        } else {
+            rows.delete(key(change, name));
+        }
+    }
+
+    /** In the words that Iceberg's own catalogs use, which some clients match. */
+    private static RequestException taken(NameChange change, boolean byView) {
+        String holder = byView ? "View" : "Table";
+        String name = NameRules.dotted(change.getTo());
+        if (change.hasFrom()) {
+            return Failure.ALREADY_EXISTS.because("Cannot rename %s to %s. %s already exists"
+                    .formatted(NameRules.dotted(change.getFrom()), name, holder));
+        }
+        String other = byView == change.getIsView() ? "" : " with same name";
+        return Failure.ALREADY_EXISTS.because(holder + other + " already exists: " + name);
+    }
+
+    private static Optional<NameRow> get(int tenant, boolean view, TableName name, Rows rows) {
+        return HomeRows.get(rows, HomeKeys.name(tenant, view, name), NameRow.parser());
+    }
+
+    private static byte[] key(NameChange change, TableName name) {
+        return HomeKeys.name(change.getTenant(), change.getIsView(), name);
+    }
+}

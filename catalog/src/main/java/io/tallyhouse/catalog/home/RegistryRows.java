@@ -1,0 +1,113 @@
+package io.tallyhouse.catalog.home;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.util.Optional;
+
+/** The registry, which keeps tenants' names unique and issues their ids. Only operators' requests reach it. */
+final class RegistryRows {
+    private RegistryRows() {}
+
+    /** Starts a tenant, or takes over from a create that was cut short or whose reply was lost. */
+    static HomeReply register(Registration wanted, WritableRows rows) {
+        Optional<Registration> existing = get(wanted.getName(), rows);
+        if (existing.isEmpty()) {
+            byte[] last = rows.get(HomeKeys.lastTenant());
+            int tenant = last == null ? 1 : Math.incrementExact(Ints.fromByteArray(last));
+            rows.put(HomeKeys.lastTenant(), Ints.toByteArray(tenant));
+            return put(wanted.toBuilder().setTenant(tenant).setGeneration(1), rows);
+        }
+        Registration found = existing.get();
+        boolean resent = wanted.getSecretSha256().equals(found.getSecretSha256());
+        if (found.getState() == Registration.State.DELETING) {
+            throw Failure.ALREADY_EXISTS.because("tenant " + found.getName() + " is still being deleted");
+        }
+        if (found.getState() == Registration.State.ACTIVE && !resent) {
+            throw Failure.ALREADY_EXISTS.because("tenant " + found.getName() + " already exists");
+        }
+        return put(withSecret(found, wanted.getSecretSha256()), rows);
+    }
+
+    static HomeReply replaceSecret(Registration wanted, WritableRows rows) {
+        return put(withSecret(notDeleting(require(wanted.getName(), rows)), wanted.getSecretSha256()), rows);
+    }
+
+    /** Lets a secret be handed out, unless another has been set since. */
+    static HomeReply activate(Registration registered, WritableRows rows) {
+        Registration found = notDeleting(require(registered.getName(), rows));
+        if (found.getTenant() != registered.getTenant() || found.getGeneration() != registered.getGeneration()) {
+            throw Failure.CONFLICT.because("another request has just set the secret of tenant " + found.getName());
+        }
+        return put(found.toBuilder().setState(Registration.State.ACTIVE), rows);
+    }
+
+    static HomeReply startDeletion(String name, LogPosition position, WritableRows rows) {
+        Registration found = require(name, rows);
+        if (found.getState() != Registration.State.DELETING) {
+            ChoreRows.add(Chore.newBuilder().setDeleteTenant(found), 0, position, rows);
+        }
+        return put(found.toBuilder().setState(Registration.State.DELETING), rows);
+    }
+
+    static HomeReply unregister(Registration gone, WritableRows rows) {
+        if (get(gone.getName(), rows)
+                .filter(found -> found.getTenant() == gone.getTenant())
+                .isPresent()) {
+            rows.delete(key(gone.getName()));
+        }
+        return HomeReply.getDefaultInstance();
+    }
+
+    static HomeReply describe(String name, Rows rows) {
+        return HomeReply.newBuilder().addRegistrations(require(name, rows)).build();
+    }
+
+    static HomeReply list(Listing listing, Rows rows) {
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        boolean more = HomeRows.page(
+                rows,
+                HomeKeys.registrations(),
+                listing,
+                (name, value) -> reply.addNames(name).addRegistrations(HomeRows.parse(Registration.parser(), value)));
+        return reply.setMore(more).build();
+    }
+
+    static Registration notDeleting(Registration registration) {
+        if (registration.getState() == Registration.State.DELETING) {
+            throw Failure.CONFLICT.because("tenant " + registration.getName() + " is being deleted");
+        }
+        return registration;
+    }
+
+    private static Registration.Builder withSecret(Registration found, ByteString secretSha256) {
+        return found.getSecretSha256().equals(secretSha256)
+                ? found.toBuilder()
+                : found.toBuilder().setSecretSha256(secretSha256).setGeneration(found.getGeneration() + 1);
+    }
+
+    private static Registration require(String name, Rows rows) {
+        return get(name, rows).orElseThrow(() -> Failure.NOT_FOUND.because("there is no tenant " + name));
+    }
+
+    private static Optional<Registration> get(String name, Rows rows) {
+        return HomeRows.get(rows, key(name), Registration.parser());
+    }
+
+    private static HomeReply put(Registration.Builder changed, WritableRows rows) {
+        Registration registration = changed.build();
+        rows.put(key(registration.getName()), registration.toByteArray());
+        return HomeReply.newBuilder().addRegistrations(registration).build();
+    }
+
+    private static byte[] key(String name) {
+        return HomeKeys.append(HomeKeys.registrations(), name);
+    }
+}

@@ -1,0 +1,156 @@
+package io.tallyhouse.catalog.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Retention;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Tenants and their secrets, from any node. */
+public final class Tenants {
+    /** @param state {@code creating}, {@code active} or {@code deleting} */
+    public record Status(String name, String state) {}
+
+    private final HomeShards shards;
+    private final TenantChores chores;
+    private final Supplier<List<Integer>> clusterShards;
+    private final RandomGenerator random;
+
+    Tenants(TenantChores chores, Supplier<List<Integer>> clusterShards, RandomGenerator random) {
+        this.shards = chores.shards();
+        this.chores = chores;
+        this.clusterShards = clusterShards;
+        this.random = random;
+    }
+
+    /** Only the secret's hash is kept. A resend with the same secret gets the first answer. */
+    public Client create(String name, String secret) {
+        NameRules.checkTenant(name);
+        List<Integer> homes = clusterShards.get();
+        if (homes.isEmpty()) {
+            throw Failure.UNAVAILABLE.because("the cluster has no shards yet");
+        }
+        Registration.Builder wanted = Registration.newBuilder()
+                .setName(name)
+                .setHomeShard(homes.get(random.nextInt(homes.size())))
+                .setSecretSha256(ByteString.copyFrom(hash(secret)));
+        return enrol(toRegistry(HomeCommand.newBuilder().setRegister(wanted)));
+    }
+
+    public Client replaceSecret(String name, String secret) {
+        Registration.Builder wanted =
+                Registration.newBuilder().setName(name).setSecretSha256(ByteString.copyFrom(hash(secret)));
+        return enrol(toRegistry(HomeCommand.newBuilder().setReplaceSecret(wanted)));
+    }
+
+    /** The same answer for an unknown client as for a wrong secret. */
+    public Optional<Client> authenticate(String clientId, String secret) {
+        return Client.address(clientId)
+                .filter(address -> clusterShards.get().contains(address.homeShard()))
+                .flatMap(address -> {
+                    Account account = chores.account(address.homeShard(), address.tenant());
+                    Tenant tenant = new Tenant(address.tenant(), account.getName(), address.homeShard());
+                    return MessageDigest.isEqual(account.getSecretSha256().toByteArray(), hash(secret))
+                            ? Optional.of(new Client(tenant, account.getGeneration()))
+                            : Optional.empty();
+                });
+    }
+
+    /** False once the secret has been replaced or the tenant deleted. */
+    public boolean isCurrent(Client client) {
+        return chores.account(client.tenant().homeShard(), client.tenant().id()).getGeneration() == client.generation();
+    }
+
+    /** {@code NOT_FOUND} once a deletion is complete. */
+    public Status status(String name) {
+        return status(registration(name));
+    }
+
+    public Page<Status> list(String after, int limit) {
+        HomeReply listed = shards.query(
+                HomeShards.REGISTRY,
+                HomeQuery.newBuilder()
+                        .setRegistrations(Listing.newBuilder().setAfter(after).setLimit(limit)));
+        return HomeShards.page(
+                listed.getRegistrationsList().stream().map(Tenants::status).toList(), listed);
+    }
+
+    public Retention retention(String name) {
+        Registration tenant = registration(name);
+        return chores.account(tenant.getHomeShard(), tenant.getTenant()).getRetention();
+    }
+
+    /** Sets the default for all of the tenant's tables. */
+    public void setRetention(String name, Retention retention) {
+        Registration tenant = RegistryRows.notDeleting(registration(name));
+        shards.propose(
+                tenant.getHomeShard(),
+                HomeCommand.newBuilder().setTenant(tenant.getTenant()).setSetRetention(retention));
+        finishing(() -> chores.spreadRetention(tenant.getHomeShard(), tenant.getTenant()));
+    }
+
+    /** On return every shard refuses the tenant. Removing what it had goes on in the background. */
+    public void delete(String name) {
+        Registration tenant = toRegistry(HomeCommand.newBuilder().setStartDeletion(name));
+        finishing(() -> chores.advanceDeletion(tenant, 1));
+    }
+
+    private Client enrol(Registration registered) {
+        Account.Builder account = Account.newBuilder()
+                .setName(registered.getName())
+                .setGeneration(registered.getGeneration())
+                .setSecretSha256(registered.getSecretSha256())
+                .setNextSerial(random.nextLong(TableId.MAX_SERIAL / 2));
+        shards.propose(
+                registered.getHomeShard(),
+                HomeCommand.newBuilder().setTenant(registered.getTenant()).setInstallSecret(account));
+        finishing(() -> toRegistry(HomeCommand.newBuilder().setActivate(registered)));
+        Tenant tenant = new Tenant(registered.getTenant(), registered.getName(), registered.getHomeShard());
+        return new Client(tenant, registered.getGeneration());
+    }
+
+    /** Runs the rest of a request that has already changed something, and so may no longer claim that it has not. */
+    private static void finishing(Runnable rest) {
+        try {
+            rest.run();
+        } catch (RequestException failure) {
+            throw failure.failure() == Failure.UNAVAILABLE
+                    ? Failure.UNKNOWN.because(
+                            "the change is under way; send it again: " + failure.getMessage(), failure)
+                    : failure;
+        }
+    }
+
+    private Registration registration(String name) {
+        return shards.query(HomeShards.REGISTRY, HomeQuery.newBuilder().setRegistration(name))
+                .getRegistrations(0);
+    }
+
+    private Registration toRegistry(HomeCommand.Builder command) {
+        return shards.propose(HomeShards.REGISTRY, command).getRegistrations(0);
+    }
+
+    private static Status status(Registration registration) {
+        return new Status(registration.getName(), registration.getState().name().toLowerCase(Locale.ROOT));
+    }
+
+    /** The gateway makes each secret of 256 random bits, so a slow hash would add nothing. */
+    private static byte[] hash(String secret) {
+        return Hashing.sha256().hashString(secret, UTF_8).asBytes();
+    }
+}

@@ -1,0 +1,108 @@
+package io.tallyhouse.gateway;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.home.Tenants;
+import io.tallyhouse.gateway.auth.ClientSecrets;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.auth.Tokens;
+import io.tallyhouse.gateway.http.Dispatcher;
+import io.tallyhouse.gateway.http.HttpServer;
+import io.tallyhouse.gateway.http.Route;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.routes.CommitRoutes;
+import io.tallyhouse.gateway.routes.ConfigRoutes;
+import io.tallyhouse.gateway.routes.CredentialRoutes;
+import io.tallyhouse.gateway.routes.FileListing;
+import io.tallyhouse.gateway.routes.HistoryRoutes;
+import io.tallyhouse.gateway.routes.NameRoutes;
+import io.tallyhouse.gateway.routes.NamespaceRoutes;
+import io.tallyhouse.gateway.routes.NodeRoutes;
+import io.tallyhouse.gateway.routes.OauthRoutes;
+import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.gateway.routes.PinRoutes;
+import io.tallyhouse.gateway.routes.TableRoutes;
+import io.tallyhouse.gateway.routes.TagRoutes;
+import io.tallyhouse.gateway.routes.TenantRoutes;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Settings;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A node's HTTP front: Iceberg's REST protocol, our extensions, and the operator's routes. */
+public final class Gateway implements AutoCloseable {
+    /** What the gateway signs with, and what an operator must show. */
+    public record Secrets(ClusterSecret cluster, String adminToken) {
+        public Secrets {
+            if (adminToken.isBlank()) {
+                throw new IllegalArgumentException("the admin token is empty");
+            }
+        }
+
+        @Override
+        public String toString() {
+            return "Secrets";
+        }
+    }
+
+    private final Routes routes;
+    private final HttpServer server;
+
+    private Gateway(Routes routes, HttpServer server) {
+        this.routes = routes;
+        this.server = server;
+    }
+
+    /** @param more the routes of features that need more than the backend has */
+    public static Gateway start(
+            InetSocketAddress address,
+            Backend backend,
+            NodeView node,
+            Secrets secrets,
+            List<RouteSet> more,
+            Settings settings,
+            MeterRegistry metrics) {
+        Tenants tenants = backend.home().tenants();
+        Tokens tokens = new Tokens(secrets.cluster(), settings.get(GatewaySettings.TOKEN_LIFETIME), backend.clock());
+        Guard guard = new Guard(tokens, secrets.adminToken(), tenants, backend.clock());
+        Paging paging = new Paging(secrets.cluster());
+        FileListing files = new FileListing(backend.catalog().tables(), paging);
+        Routes routes = new Routes();
+        List<RouteSet> own = List.of(
+                new CommitRoutes(backend, node),
+                new TableRoutes(backend, node),
+                new HistoryRoutes(backend, paging, files),
+                new CredentialRoutes(backend),
+                new PinRoutes(backend, files),
+                new TagRoutes(backend),
+                new NameRoutes(backend.home().names(), paging),
+                new NamespaceRoutes(backend.home().namespaces(), paging),
+                new OauthRoutes(tenants, tokens),
+                new ConfigRoutes(backend.home().requestKeyLifetime()),
+                new TenantRoutes(tenants, new ClientSecrets(secrets.cluster(), new SecureRandom()), guard, paging),
+                new NodeRoutes(node));
+        Stream.concat(own.stream(), more.stream()).forEach(set -> set.addTo(routes));
+        Dispatcher dispatcher = new Dispatcher(
+                routes,
+                guard,
+                settings.get(GatewaySettings.MAX_BODY_BYTES),
+                settings.get(GatewaySettings.BUFFER_BYTES),
+                metrics);
+        return new Gateway(routes, new HttpServer(address, dispatcher, settings.get(GatewaySettings.IDLE)));
+    }
+
+    public InetSocketAddress address() {
+        return server.address();
+    }
+
+    public List<Route> routes() {
+        return routes.all();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+}

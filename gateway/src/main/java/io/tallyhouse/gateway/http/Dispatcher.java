@@ -1,0 +1,114 @@
+package io.tallyhouse.gateway.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits a request by its head, before any of its body is kept, and later runs its handler. */
+public final class Dispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+    private static final long MAX_ANONYMOUS_BODY_BYTES = 8 << 10;
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private record Outcome(Route route, int status) {}
+
+    private final Routes routes;
+    private final Guard guard;
+    private final long maxBodyBytes;
+    private final MemoryBudget budget;
+    private final MeterRegistry metrics;
+    private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
+
+    public Dispatcher(Routes routes, Guard guard, long maxBodyBytes, long bufferBytes, MeterRegistry metrics) {
+        if (bufferBytes / 2 <= maxBodyBytes * Exchange.BODY_WEIGHT) {
+            throw new IllegalArgumentException("http.buffer-bytes must be over 8 times http.max-body-bytes");
+        }
+        this.routes = routes;
+        this.guard = guard;
+        this.maxBodyBytes = maxBodyBytes;
+        this.budget = new MemoryBudget(bufferBytes);
+        this.metrics = metrics;
+        metrics.gauge("tallyhouse.http.buffered.bytes", budget, MemoryBudget::usedBytes);
+    }
+
+    /** Runs on a network thread, so it must not block. */
+    Exchange admit(HttpRequest head) {
+        int question = head.uri().indexOf('?');
+        String path = question < 0 ? head.uri() : head.uri().substring(0, question);
+        Routes.Match match =
+                routes.match(path).orElseThrow(() -> Failure.NOT_FOUND.because("there is no route " + path));
+        Route route = match.byMethod().get(head.method());
+        if (route == null) {
+            throw Failure.UNSUPPORTED.because(
+                    "this path takes " + match.byMethod().keySet() + ", not " + head.method());
+        }
+        String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        Client client = null;
+        if (route.audience() == Audience.OPERATOR) {
+            guard.requireOperator(authorization);
+        } else if (route.audience() == Audience.TENANT) {
+            client = guard.identify(authorization);
+            String prefix = match.parameters().get("prefix");
+            if (prefix != null && !prefix.equals(client.tenant().name())) {
+                throw Failure.FORBIDDEN.because(
+                        "this token reaches only /v1/" + client.tenant().name());
+            }
+        }
+        long limit = route.audience() == Audience.ANYONE ? MAX_ANONYMOUS_BODY_BYTES : maxBodyBytes;
+        return new Exchange(head, route, match.parameters(), client, limit, budget);
+    }
+
+    /** The answer to a request that never reached its handler. */
+    Response refuse(RequestException refusal) {
+        metrics.counter(
+                        "tallyhouse.http.unadmitted",
+                        "status",
+                        Integer.toString(refusal.failure().httpStatus()))
+                .increment();
+        return Response.error(refusal);
+    }
+
+    Response run(Exchange exchange) {
+        Response response = answer(exchange);
+        timers.computeIfAbsent(
+                        new Outcome(
+                                exchange.route(), response.message().status().code()),
+                        this::timer)
+                .record(exchange.elapsedNanos(), TimeUnit.NANOSECONDS);
+        return response;
+    }
+
+    private Response answer(Exchange exchange) {
+        try {
+            exchange.client().ifPresent(guard::confirm);
+            return exchange.route().handler().handle(exchange.request());
+        } catch (RequestException refusal) {
+            return Response.error(refusal);
+        } catch (RuntimeException | Error bug) {
+            LOG.error("{} failed", exchange.route(), bug);
+            return Response.error(Failure.UNKNOWN.because("the server failed; its log has the cause"));
+        }
+    }
+
+    private Timer timer(Outcome outcome) {
+        return Timer.builder("tallyhouse.http.requests")
+                .tags("route", outcome.route().toString(), "status", Integer.toString(outcome.status()))
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(metrics);
+    }
+}

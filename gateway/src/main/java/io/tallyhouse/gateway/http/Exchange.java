@@ -1,0 +1,109 @@
+package io.tallyhouse.gateway.http;
+
+import com.google.common.primitives.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.model.Failure;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An admitted request, from its head to its response. One thread at a time uses it. */
+final class Exchange {
+    /** A parsed body takes several times the memory of its text. */
+    static final int BODY_WEIGHT = 4;
+
+    /** A thread's stack, the headers and a small response. */
+    private static final int OVERHEAD_BYTES = 16 << 10;
+
+    private final long startNanos = System.nanoTime();
+    private final HttpRequest head;
+    private final Route route;
+    private final Map<String, String> encodedPath;
+    private final @Nullable Client client;
+    private final long maxBodyBytes;
+    private final MemoryBudget budget;
+    private byte[] body = new byte[0];
+    private int bodyBytes;
+    private long chargedBytes;
+
+    Exchange(
+            HttpRequest head,
+            Route route,
+            Map<String, String> encodedPath,
+            @Nullable Client client,
+            long maxBodyBytes,
+            MemoryBudget budget) {
+        this.head = head;
+        this.route = route;
+        this.encodedPath = encodedPath;
+        this.client = client;
+        this.maxBodyBytes = maxBodyBytes;
+        this.budget = budget;
+        checkSize(HttpUtil.getContentLength(head, 0L));
+        charge(OVERHEAD_BYTES);
+    }
+
+    /** Memory follows the bytes that arrive, not the length that the head claims. */
+    void append(ByteBuf content) {
+        int added = content.readableBytes();
+        if (added == 0) {
+            return;
+        }
+        checkSize((long) bodyBytes + added);
+        charge((long) added * BODY_WEIGHT);
+        body = Bytes.ensureCapacity(body, bodyBytes + added, bodyBytes);
+        content.readBytes(body, bodyBytes, added);
+        bodyBytes += added;
+    }
+
+    Request request() {
+        int question = head.uri().indexOf('?');
+        return new Request(
+                client == null ? null : client.tenant(),
+                encodedPath,
+                question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
+                head.headers(),
+                body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
+    }
+
+    Route route() {
+        return route;
+    }
+
+    Optional<Client> client() {
+        return Optional.ofNullable(client);
+    }
+
+    long elapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    void release() {
+        budget.giveBack(caller(), chargedBytes);
+        chargedBytes = 0;
+    }
+
+    private void checkSize(long bytes) {
+        if (bytes > maxBodyBytes) {
+            throw Failure.TOO_LARGE.because("the request body is too large: the limit is " + maxBodyBytes + " bytes");
+        }
+    }
+
+    private void charge(long bytes) {
+        budget.take(caller(), bytes);
+        chargedBytes += bytes;
+    }
+
+    /** Tenants' ids count from one. The operator and all strangers each count as one more caller. */
+    private int caller() {
+        if (client != null) {
+            return client.tenant().id();
+        }
+        return route.audience() == Audience.OPERATOR ? 0 : -1;
+    }
+}

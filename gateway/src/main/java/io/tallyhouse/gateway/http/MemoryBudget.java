@@ -1,0 +1,34 @@
+package io.tallyhouse.gateway.http;
+
+import io.tallyhouse.model.Failure;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the memory of the requests in progress, and keeps any one caller from taking it all. */
+final class MemoryBudget {
+    private final long totalBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final Map<Integer, Long> usedByCaller = new ConcurrentHashMap<>();
+
+    MemoryBudget(long totalBytes) {
+        this.totalBytes = totalBytes;
+    }
+
+    void take(int caller, long bytes) {
+        long byCaller = usedByCaller.merge(caller, bytes, Long::sum);
+        if (usedBytes.addAndGet(bytes) > totalBytes || byCaller > totalBytes / 2) {
+            giveBack(caller, bytes);
+            throw Failure.UNAVAILABLE.because("too many requests are in progress");
+        }
+    }
+
+    void giveBack(int caller, long bytes) {
+        usedBytes.addAndGet(-bytes);
+        usedByCaller.computeIfPresent(caller, (_, used) -> used == bytes ? null : used - bytes);
+    }
+
+    long usedBytes() {
+        return usedBytes.get();
+    }
+}

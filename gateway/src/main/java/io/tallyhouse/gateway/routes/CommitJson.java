@@ -1,0 +1,80 @@
+package io.tallyhouse.gateway.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import java.util.List;
+import java.util.Set;
+
+/** Reads the body of a native commit. */
+final class CommitJson {
+    private static final String BASE = "base-snapshot-id";
+    private static final String READ = "read-snapshot-id";
+    private static final Set<String> FIELDS =
+            Set.of("table-uuid", "operation", "add-files", "remove-files", BASE, READ, "schema-id", "summary");
+
+    private CommitJson() {}
+
+    static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys) {
+        body.allowing(FIELDS);
+        if (body.has(BASE) && body.has(READ)) {
+            throw Failure.INVALID.because("give only one of " + BASE + " and " + READ);
+        }
+        int schemaId = layout.definition().getCurrentSchemaId();
+        if (body.has("schema-id") && body.id("schema-id") != schemaId) {
+            throw Failure.CONFLICT.because(
+                    "schema-id " + body.id("schema-id") + " is not the current one, " + schemaId);
+        }
+        SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder()
+                .setOperation(operation(body.text("operation")))
+                .putAllSummary(body.textMap("summary"));
+        for (JsonNode file : body.list("add-files", JsonNode::isObject, "objects")) {
+            FileEntry entry = entry(new Fields(file), table, layout, snapshot.getAddCount());
+            if (entry.getDataSequenceNumber() != 0 && snapshot.getOperation() != Operation.REPLACE) {
+                throw Failure.INVALID.because("only a replace may give its files a data-sequence-number");
+            }
+            snapshot.addAdd(entry);
+        }
+        body.texts("remove-files").forEach(uri -> snapshot.addRemove(TablePaths.committable(table, uri)));
+        Commit.Builder commit =
+                Commit.newBuilder().addSnapshots(snapshot).setSchemaId(schemaId).addAllKeys(keys);
+        body.optionalCount(BASE).ifPresent(commit::setBaseSnapshotId);
+        body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
+        return commit.build();
+    }
+
+    private static FileEntry entry(Fields file, TableId table, TableLayout layout, int index) {
+        try {
+            FileEntry entry =
+                    Request.validated("value", () -> FileEntries.of(table, layout, new PostedFile(file, layout)));
+            PostedBounds.checkOrder(entry, layout);
+            return file.has("data-sequence-number")
+                    ? entry.toBuilder()
+                            .setDataSequenceNumber(file.count("data-sequence-number"))
+                            .build()
+                    : entry;
+        } catch (RequestException refusal) {
+            throw refusal.failure().because("add-files[" + index + "]: " + refusal.getMessage());
+        }
+    }
+
+    private static Operation operation(String name) {
+        return switch (name) {
+            case "append" -> Operation.APPEND;
+            case "overwrite" -> Operation.OVERWRITE;
+            case "delete" -> Operation.DELETE;
+            case "replace" -> Operation.REPLACE;
+            default -> throw Failure.INVALID.because("the operation must be append, overwrite, delete or replace");
+        };
+    }
+}

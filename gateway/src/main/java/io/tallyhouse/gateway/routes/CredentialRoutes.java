@@ -1,0 +1,47 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.StorageAccess;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Credentials that read and write one table's location. */
+public record CredentialRoutes(Backend backend) implements RouteSet {
+    private static final Duration LIFETIME = Duration.ofHours(1);
+    /** Covers an upload that starts just before its credentials end, and clocks that differ. */
+    private static final Duration MARGIN = Duration.ofMinutes(10);
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.standard(
+                GET, Routes.TABLE + "/credentials", request -> backend.onTable(request, table -> vend(request, table)));
+        routes.tenant(GET, Routes.PREFIX + "/tables/{table-uuid}/credentials", this::refresh);
+    }
+
+    /** An engine that loaded the table goes on reading it after a rename or drop. */
+    private Response refresh(Request request) {
+        RequestException missing = Failure.NO_SUCH_TABLE.because("no table has this UUID");
+        TableId table =
+                request.tenant().tableWithUuid(request.path("table-uuid")).orElseThrow(() -> missing);
+        return vend(request, TableRef.byId(table));
+    }
+
+    private Response vend(Request request, TableRef table) {
+        Instant expiresAt = backend.clock().instant().plus(LIFETIME);
+        backend.catalog().commits().allowWrites(table, LIFETIME.plus(MARGIN));
+        StorageAccess.Grant grant = backend.storage().readWrite(request.tenant(), table.id(), expiresAt);
+        return Response.json(Json.object().set("storage-credentials", grant.storageCredentials()))
+                .header("Cache-Control", "no-store");
+    }
+}

@@ -1,0 +1,113 @@
+package io.tallyhouse.gateway.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Reads the fields of a request's JSON object, and names the one that is wrong. A null counts as absent. */
+record Fields(JsonNode object) {
+    Fields {
+        if (!object.isObject()) {
+            throw Failure.INVALID.because(
+                    "expected a JSON object, not " + object.getNodeType().name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    /** For bodies in which a misspelt field would silently drop a condition. */
+    Fields allowing(Set<String> known) {
+        object.fieldNames().forEachRemaining(name -> {
+            if (!known.contains(name)) {
+                throw Failure.INVALID.because("unknown field " + name + "; the fields are " + new TreeSet<>(known));
+            }
+        });
+        return this;
+    }
+
+    boolean has(String name) {
+        return object.hasNonNull(name);
+    }
+
+    Fields nested(String name) {
+        return new Fields(require(name, JsonNode::isObject, "an object"));
+    }
+
+    String text(String name) {
+        return require(name, JsonNode::isTextual, "a string").textValue();
+    }
+
+    Optional<String> optionalText(String name) {
+        return has(name) ? Optional.of(text(name)) : Optional.empty();
+    }
+
+    /** A whole number, zero or above. */
+    long count(String name) {
+        return require(name, Fields::isCount, "a whole number, zero or above").longValue();
+    }
+
+    OptionalLong optionalCount(String name) {
+        return has(name) ? OptionalLong.of(count(name)) : OptionalLong.empty();
+    }
+
+    int id(String name) {
+        return require(name, Fields::isId, "an id").intValue();
+    }
+
+    /** Empty if absent. */
+    List<JsonNode> list(String name, Predicate<JsonNode> valid, String what) {
+        if (!has(name)) {
+            return List.of();
+        }
+        JsonNode array = require(name, JsonNode::isArray, "an array");
+        List<JsonNode> items = new ArrayList<>(array.size());
+        for (JsonNode item : array) {
+            if (!valid.test(item)) {
+                throw Failure.INVALID.because(name + " must hold only " + what);
+            }
+            items.add(item);
+        }
+        return items;
+    }
+
+    List<String> texts(String name) {
+        return Lists.transform(list(name, JsonNode::isTextual, "strings"), JsonNode::textValue);
+    }
+
+    /** Empty if absent. */
+    Map<String, String> textMap(String name) {
+        Map<String, String> map = new LinkedHashMap<>();
+        if (has(name)) {
+            Fields entries = nested(name);
+            entries.object.fieldNames().forEachRemaining(key -> map.put(key, entries.text(key)));
+        }
+        return map;
+    }
+
+    static boolean isCount(JsonNode value) {
+        return value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0;
+    }
+
+    static boolean isId(JsonNode value) {
+        return isCount(value) && value.canConvertToInt();
+    }
+
+    private JsonNode require(String name, Predicate<JsonNode> valid, String what) {
+        if (!has(name)) {
+            throw Failure.INVALID.because("the field " + name + " is missing");
+        }
+        JsonNode value = object.get(name);
+        if (!valid.test(value)) {
+            throw Failure.INVALID.because("the field " + name + " must be " + what);
+        }
+        return value;
+    }
+}

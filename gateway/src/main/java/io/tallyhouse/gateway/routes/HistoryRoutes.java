@@ -1,0 +1,97 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.home.Names;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.Summaries;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import java.util.List;
+import java.util.Optional;
+
+/** A table's snapshots, the files of any one of them, and going back to one. */
+public record HistoryRoutes(Backend backend, Paging paging, FileListing files) implements RouteSet {
+    @Override
+    public void addTo(Routes routes) {
+        routes.tenant(
+                GET,
+                Routes.TABLE + "/snapshots",
+                request -> backend.onTable(request, table -> snapshots(request, table)));
+        routes.tenant(GET, Routes.TABLE + "/files", this::files);
+        routes.tenant(POST, Routes.TABLE + "/restore", this::restore);
+    }
+
+    private Response snapshots(Request request, TableRef table) {
+        String scope = Paging.scope(request, "snapshots");
+        long afterId = paging.position(request, scope)
+                .map(bytes -> TablePosition.decode(bytes).within(table).snapshotId())
+                .orElse(0L);
+        long headId = tables().head(table).getSnapshotId();
+        List<Snapshot> page = tables().snapshots(table, afterId, Paging.pageSize(request));
+        Optional<String> next = page.isEmpty() || page.getLast().getId() >= headId
+                ? Optional.empty()
+                : Optional.of(paging.token(
+                        scope, new TablePosition(table.id(), page.getLast().getId(), ByteString.EMPTY).encode()));
+        return new Paging.Reply<>(page, next).respond("snapshots", HistoryRoutes::describe);
+    }
+
+    private Response files(Request request) {
+        SnapshotChoice choice = SnapshotChoice.inQuery(request);
+        return backend.onTable(
+                request, table -> files.page(request, "files", table, () -> choice.resolve(tables(), table)));
+    }
+
+    private Response restore(Request request) {
+        SnapshotChoice choice = SnapshotChoice.inBody(new Fields(request.json()));
+        if (choice.isHead()) {
+            throw Failure.INVALID.because("a restore needs a snapshot-id, timestamp-ms or tag");
+        }
+        List<RequestKey> keys = request.requestKey().stream().toList();
+        Commits commits = backend.catalog().commits();
+        CommitResult result;
+        try {
+            result = backend.onTable(
+                    request,
+                    table -> commits.restore(
+                            table, choice.resolve(tables(), table).orElseThrow(), keys));
+        } catch (RequestException refusal) {
+            // The table may have been renamed, or the tag removed, since the first attempt.
+            TableId table = request.query("table-uuid")
+                    .map(request.tenant()::tableWithUuid)
+                    .orElseGet(
+                            () -> backend.home().names().find(request.tenant(), Names.Kind.TABLE, request.tableName()))
+                    .orElseThrow(() -> refusal);
+            result = CommitRoutes.firstAnswerOr(refusal, commits, table, keys);
+        }
+        return CommitRoutes.landed(result);
+    }
+
+    private static JsonNode describe(Snapshot snapshot) {
+        return Json.object()
+                .put("snapshot-id", snapshot.getId())
+                .put("timestamp-ms", snapshot.getTimestampMs())
+                .put("operation", Summaries.operation(snapshot))
+                .put("schema-id", snapshot.getSchemaId())
+                .set("summary", Json.tree(Summaries.of(snapshot)));
+    }
+
+    private Tables tables() {
+        return backend.catalog().tables();
+    }
+}

@@ -1,0 +1,122 @@
+package io.tallyhouse.gateway.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import io.tallyhouse.catalog.home.Page;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Failure;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Iceberg's paging. A token is signed for one tenant and one listing, so it is worth nothing anywhere else. */
+public final class Paging {
+    private static final int SIGNATURE_BYTES = 16;
+    /** Bounds the memory of a listing that is asked for in one piece. */
+    private static final int MAX_UNPAGED_ITEMS = 500_000;
+
+    private final HashFunction signer;
+
+    /** The items of one reply, and its {@code next-page-token}. */
+    record Reply<T>(List<T> items, Optional<String> nextToken) {
+        Response respond(String field, Function<T, JsonNode> encoder) {
+            return Response.streamed(json -> {
+                json.writeStartObject();
+                json.writeArrayFieldStart(field);
+                for (T item : items) {
+                    json.writeTree(encoder.apply(item));
+                }
+                json.writeEndArray();
+                if (nextToken.isPresent()) {
+                    json.writeStringField("next-page-token", nextToken.get());
+                }
+                json.writeEndObject();
+            });
+        }
+    }
+
+    public Paging(ClusterSecret secret) {
+        signer = Hashing.hmacSha256(secret.keyFor("page tokens"));
+    }
+
+    static int pageSize(Request request) {
+        long size = request.queryNumber("pageSize").orElse(Page.MAX_ITEMS);
+        if (size == 0) {
+            throw Failure.INVALID.because("pageSize must be at least 1");
+        }
+        return (int) Math.min(size, Page.MAX_ITEMS);
+    }
+
+    static String scope(Request request, String listing) {
+        return request.tenant().id() + "/" + listing;
+    }
+
+    /**
+     * Lists by name. A request that does not mention paging gets everything, as Iceberg's protocol demands: its client
+     * would take the first page for the whole.
+     *
+     * @param source gives a page, from the name to start after and the page's size
+     */
+    <T> Reply<T> byName(Request request, String scope, BiFunction<String, Integer, Page<T>> source) {
+        String after =
+                position(request, scope).map(bytes -> new String(bytes, UTF_8)).orElse("");
+        Page<T> page = source.apply(after, pageSize(request));
+        if (request.query("pageToken").isPresent() || request.query("pageSize").isPresent()) {
+            return new Reply<>(page.items(), page.resumeAfter().map(name -> token(scope, name.getBytes(UTF_8))));
+        }
+        List<T> all = new ArrayList<>(page.items());
+        while (page.resumeAfter().isPresent()) {
+            if (all.size() >= MAX_UNPAGED_ITEMS) {
+                throw Failure.TOO_LARGE.because("over " + MAX_UNPAGED_ITEMS + " names: list them with pageToken");
+            }
+            page = source.apply(page.resumeAfter().get(), Page.MAX_ITEMS);
+            all.addAll(page.items());
+        }
+        return new Reply<>(all, Optional.empty());
+    }
+
+    String token(String scope, byte[] position) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(sign(scope, position), position));
+    }
+
+    /** What the request's token was made from; empty on a first page. */
+    Optional<byte[]> position(Request request, String scope) {
+        return request.query("pageToken").filter(token -> !token.isEmpty()).map(token -> {
+            byte[] signed = decode(token);
+            byte[] position = Arrays.copyOfRange(signed, Math.min(SIGNATURE_BYTES, signed.length), signed.length);
+            if (!MessageDigest.isEqual(Arrays.copyOf(signed, SIGNATURE_BYTES), sign(scope, position))) {
+                throw Failure.INVALID.because("the pageToken is not from this listing");
+            }
+            return position;
+        });
+    }
+
+    private static byte[] decode(String token) {
+        try {
+            return Base64.getUrlDecoder().decode(token);
+        } catch (IllegalArgumentException malformed) {
+            return new byte[0];
+        }
+    }
+
+    private byte[] sign(String scope, byte[] position) {
+        byte[] hash = signer.newHasher()
+                .putBytes(position)
+                .putString(scope, UTF_8)
+                .putInt(position.length)
+                .hash()
+                .asBytes();
+        return Arrays.copyOf(hash, SIGNATURE_BYTES);
+    }
+}

@@ -1,0 +1,115 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Pins. A pin's id holds its table's UUID, so that it outlives a rename or drop. */
+public record PinRoutes(Backend backend, FileListing files) implements RouteSet {
+    /** A lease runs on log time, which a failover can stretch, and a read may start just before it ends. */
+    private static final Duration CREDENTIAL_MARGIN = Duration.ofMinutes(10);
+
+    private static final String PIN = Routes.PREFIX + "/pins/{pin-id}";
+    private static final String LEASE = "lease-seconds";
+
+    private record PinId(TableId table, long number) {
+        /** Another tenant's pin is refused by its form alone, like one that could never exist. */
+        static PinId inPath(Request request) {
+            List<String> parts = Splitter.on('.').limit(2).splitToList(request.path("pin-id"));
+            Long number = Longs.tryParse(parts.getLast());
+            Optional<TableId> table = request.tenant().tableWithUuid(parts.getFirst());
+            if (table.isEmpty() || number == null || number < 0) {
+                throw Failure.NOT_FOUND.because("there is no such pin");
+            }
+            return new PinId(table.get(), number);
+        }
+
+        @Override
+        public String toString() {
+            return table + "." + number;
+        }
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.tenant(POST, Routes.TABLE + "/pins", this::take);
+        routes.tenant(POST, PIN + "/renew", this::renew);
+        routes.tenant(DELETE, PIN, this::release);
+        routes.tenant(GET, PIN + "/files", this::files);
+    }
+
+    private Response take(Request request) {
+        Fields body = new Fields(request.json());
+        SnapshotChoice choice = SnapshotChoice.inBody(body, LEASE);
+        Duration lease = lease(body);
+        return backend.onTable(
+                request,
+                table -> described(
+                        table.id(),
+                        pins().pin(table, choice.resolve(backend.catalog().tables(), table), lease)));
+    }
+
+    private Response renew(Request request) {
+        PinId id = PinId.inPath(request);
+        return described(id.table(), pins().renew(id.table(), id.number(), lease(new Fields(request.json()))));
+    }
+
+    private Response release(Request request) {
+        PinId id = PinId.inPath(request);
+        pins().release(id.table(), id.number());
+        return Response.noContent();
+    }
+
+    private Response files(Request request) {
+        PinId id = PinId.inPath(request);
+        long snapshotId = pins().find(id.table(), id.number()).getSnapshot().getId();
+        return files.page(request, "pins/" + id, TableRef.byId(id.table()), () -> OptionalLong.of(snapshotId));
+    }
+
+    private Response described(TableId table, Pin pin) {
+        Instant credentialsEnd = Instant.ofEpochMilli(pin.getExpiresAtMs()).plus(CREDENTIAL_MARGIN);
+        return Response.json(Json.object()
+                        .put("pin-id", new PinId(table, pin.getNumber()).toString())
+                        .put("table-uuid", table.toString())
+                        .put("snapshot-id", pin.getSnapshot().getId())
+                        .put("expires-at-ms", pin.getExpiresAtMs())
+                        .set(
+                                "storage-credentials",
+                                backend.storage()
+                                        .readOnly(table, credentialsEnd)
+                                        .storageCredentials()))
+                .header("Cache-Control", "no-store");
+    }
+
+    private static Duration lease(Fields body) {
+        long seconds = body.count(LEASE);
+        if (seconds == 0) {
+            throw Failure.INVALID.because(LEASE + " must be at least 1");
+        }
+        // Far above any pin's longest life, and safe to turn into milliseconds.
+        return Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE));
+    }
+
+    private Pins pins() {
+        return backend.catalog().pins();
+    }
+}

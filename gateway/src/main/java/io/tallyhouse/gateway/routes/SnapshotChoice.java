@@ -1,0 +1,55 @@
+package io.tallyhouse.gateway.routes;
+
+import com.google.common.collect.Sets;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Which snapshot a request means: by id, by time, by tag, or with none of them the head. */
+record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String> tag) {
+    SnapshotChoice {
+        if (Stream.of(id.isPresent(), timestampMs.isPresent(), tag.isPresent())
+                        .filter(given -> given)
+                        .count()
+                > 1) {
+            throw Failure.INVALID.because("give only one of snapshot-id, timestamp-ms and tag");
+        }
+    }
+
+    static SnapshotChoice inQuery(Request request) {
+        return new SnapshotChoice(
+                request.queryNumber("snapshot-id"), request.queryNumber("timestamp-ms"), request.query("tag"));
+    }
+
+    /** @param otherFields what else the body may hold; a misspelt choice must not turn into the head */
+    static SnapshotChoice inBody(Fields body, String... otherFields) {
+        body.allowing(Sets.union(Set.of("snapshot-id", "timestamp-ms", "tag", "table-uuid"), Set.of(otherFields)));
+        return new SnapshotChoice(
+                body.optionalCount("snapshot-id"), body.optionalCount("timestamp-ms"), body.optionalText("tag"));
+    }
+
+    boolean isHead() {
+        return id.isEmpty() && timestampMs.isEmpty() && tag.isEmpty();
+    }
+
+    /** Empty for the head, which only the shard can name at the moment that it acts. */
+    OptionalLong resolve(Tables tables, TableRef table) {
+        if (timestampMs.isPresent()) {
+            return OptionalLong.of(
+                    tables.snapshotAt(table, timestampMs.getAsLong()).getId());
+        }
+        if (tag.isPresent()) {
+            Long tagged = tables.describe(table).getDefinition().getTagsMap().get(tag.get());
+            if (tagged == null) {
+                throw Failure.NOT_FOUND.because("the table has no tag " + tag.get());
+            }
+            return OptionalLong.of(tagged);
+        }
+        return id;
+    }
+}

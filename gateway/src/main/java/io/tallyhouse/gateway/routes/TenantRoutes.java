@@ -1,0 +1,93 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.catalog.home.Tenants;
+import io.tallyhouse.gateway.auth.ClientSecrets;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.Retention;
+import java.util.Set;
+
+/** The operator's routes for tenants. */
+public record TenantRoutes(Tenants tenants, ClientSecrets secrets, Guard guard, Paging paging) implements RouteSet {
+    private static final String TENANTS = "/admin/v1/tenants";
+    private static final String TENANT = TENANTS + "/{tenant}";
+    private static final String MAX_AGE = "max-snapshot-age-ms";
+    private static final String MIN_SNAPSHOTS = "min-snapshots-to-keep";
+    private static final String MAX_SNAPSHOTS = "max-snapshots-to-keep";
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.operator(POST, TENANTS, this::create);
+        routes.operator(
+                GET,
+                TENANTS,
+                request -> paging.byName(request, "tenants", tenants::list).respond("tenants", Json::tree));
+        routes.operator(GET, TENANT, request -> Response.json(Json.tree(tenants.status(request.path("tenant")))));
+        routes.operator(DELETE, TENANT, this::delete);
+        routes.operator(POST, TENANT + "/secret", this::replaceSecret);
+        routes.operator(GET, TENANT + "/retention", request -> described(tenants.retention(request.path("tenant"))));
+        routes.operator(PUT, TENANT + "/retention", this::setRetention);
+    }
+
+    private Response create(Request request) {
+        String name = new Fields(request.json()).text("name");
+        String secret = secrets.make("create " + name, request.requestKey().map(RequestKey::getKey));
+        return enrolled(tenants.create(name, secret), secret);
+    }
+
+    private Response replaceSecret(Request request) {
+        String name = request.path("tenant");
+        String secret = secrets.make("replace " + name, request.requestKey().map(RequestKey::getKey));
+        Client client = tenants.replaceSecret(name, secret);
+        guard.forget(name);
+        return enrolled(client, secret);
+    }
+
+    private Response delete(Request request) {
+        String name = request.path("tenant");
+        tenants.delete(name);
+        guard.forget(name);
+        return Response.json(Json.tree(new Tenants.Status(name, "deleting"))).status(202);
+    }
+
+    private Response setRetention(Request request) {
+        Fields body = new Fields(request.json()).allowing(Set.of(MAX_AGE, MIN_SNAPSHOTS, MAX_SNAPSHOTS));
+        Retention retention = Retention.newBuilder()
+                .setMaxAgeMs(body.optionalCount(MAX_AGE).orElse(0))
+                .setMinSnapshots(body.optionalCount(MIN_SNAPSHOTS).orElse(0))
+                .setMaxSnapshots(body.optionalCount(MAX_SNAPSHOTS).orElse(0))
+                .build();
+        if (retention.getMaxSnapshots() > 0 && retention.getMinSnapshots() > retention.getMaxSnapshots()) {
+            throw Failure.INVALID.because(MIN_SNAPSHOTS + " is above " + MAX_SNAPSHOTS);
+        }
+        tenants.setRetention(request.path("tenant"), retention);
+        return described(retention);
+    }
+
+    private static Response described(Retention retention) {
+        return Response.json(Json.object()
+                .put(MAX_AGE, retention.getMaxAgeMs())
+                .put(MIN_SNAPSHOTS, retention.getMinSnapshots())
+                .put(MAX_SNAPSHOTS, retention.getMaxSnapshots()));
+    }
+
+    private static Response enrolled(Client client, String secret) {
+        return Response.json(Json.object()
+                        .put("name", client.tenant().name())
+                        .put("client-id", client.id())
+                        .put("client-secret", secret))
+                .header("Cache-Control", "no-store");
+    }
+}
