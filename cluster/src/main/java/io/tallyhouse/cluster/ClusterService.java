@@ -107,6 +107,15 @@ public final class ClusterService implements Cluster, AutoCloseable {
         return new ClusterStatus(map.version(), nodes, groups.getFirst(), groups.subList(1, groups.size()));
     }
 
+    /** Passes an operator's word for this node's disk to each replica on it; see {@link Replicas#vouch}. */
+    public void vouch() {
+        StoredMaps.groups(keeper.stored()).forEach((group, members) -> {
+            if (members.contains(transport.self())) {
+                Futures.await(replicas.vouch(group));
+            }
+        });
+    }
+
     @Override
     public void close() {
         rounds.shutdownNow();

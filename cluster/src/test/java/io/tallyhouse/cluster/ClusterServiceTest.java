@@ -1,0 +1,187 @@
+package io.tallyhouse.cluster;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.transport.InProcessNetwork;
+import io.tallyhouse.transport.Transport;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real replication and disks, on an in-process network. */
+@Timeout(180)
+class ClusterServiceTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final ByteString HELLO = ByteString.copyFromUtf8("hello");
+
+    private static final class Echo implements StateMachine {
+        @Override
+        public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+            return command;
+        }
+
+        @Override
+        public ByteString query(ByteString query, LogPosition position, Rows rows) {
+            return query;
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private final InProcessNetwork network = new InProcessNetwork();
+    private final Map<String, ReplicationService> replication = new ConcurrentHashMap<>();
+    private final Map<String, ClusterService> clusters = new ConcurrentHashMap<>();
+    private List<ClusterNode> configured = Nodes.numbered(3, 7000);
+    private int shards = 6;
+
+    @AfterEach
+    void stopAll() {
+        stop(replication.keySet().toArray(String[]::new));
+    }
+
+    @Test
+    void leadersAreSpreadAndAgainAfterANodeReturns() throws Exception {
+        start("n1", "n2", "n3");
+        awaitLeaders("n1", "n2", "n3", "n1", "n2", "n3");
+
+        stop("n2");
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(clusters.get("n1").status().shards())
+                        .allMatch(shard ->
+                                !shard.healthy() && !shard.leader().orElse("n2").equals("n2")));
+        assertThat(clusters.get("n1").status().nodes())
+                .extracting(ClusterStatus.NodeStatus::reachable)
+                .containsExactly(true, false, true);
+
+        start("n2");
+        awaitLeaders("n1", "n2", "n3", "n1", "n2", "n3");
+    }
+
+    @Test
+    void aRootGroupThatIsDownStopsNeitherARestartNorACommit() throws Exception {
+        configured = Nodes.numbered(6, 7000);
+        start("n1", "n2", "n3", "n4", "n5", "n6");
+        awaitLeaders("n1", "n2", "n3", "n4", "n5", "n6");
+        stopAll();
+
+        start("n4", "n5", "n6");
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> replication.get("n5").groups().propose(4, HELLO).join(), HELLO::equals);
+        assertThat(clusters.get("n5").status().root().leader()).isEmpty();
+    }
+
+    @Test
+    void aNodeWithADamagedMapTakesTheRootGroupsAndNotItsOwnSettings() throws Exception {
+        start("n1", "n2", "n3");
+        awaitLeaders("n1", "n2", "n3", "n1", "n2", "n3");
+        stop("n3");
+        Path file = directory.resolve("n3/cluster/map");
+        Files.write(file, Files.readString(file, ISO_8859_1).replace("n2", "n9").getBytes(ISO_8859_1));
+        shards = 12;
+
+        start("n3");
+        assertThat(clusters.get("n3").map()).isEqualTo(clusters.get("n1").map());
+    }
+
+    @Test
+    void aNodesNewAddressesReachWatchersOnEveryNode() throws Exception {
+        start("n1", "n2", "n3");
+        awaitLeaders("n1", "n2", "n3", "n1", "n2", "n3");
+        List<ClusterMap> seen = new CopyOnWriteArrayList<>();
+        clusters.get("n1").watch(seen::add);
+
+        stop("n3");
+        configured = Nodes.numbered(3, 9000);
+        start("n3");
+
+        await().atMost(PATIENCE).until(() -> seen.size() == 2);
+        assertThat(seen).extracting(ClusterMap::version).containsExactly(1L, 2L);
+        assertThat(seen.getLast().nodes())
+                .extracting(ClusterNode::peerAddress)
+                .containsExactly("n1:7000", "n2:7000", "n3:9000");
+    }
+
+    @Test
+    void aNodeCannotChangeItsRoles() throws Exception {
+        configured = Nodes.numbered(1, 7000);
+        start("n1");
+        stop("n1");
+        configured = List.of(Nodes.node("n1", 7000, Set.of(Role.WORKER)));
+        assertThatThrownBy(() -> start("n1")).hasMessageContaining("cannot change its roles");
+    }
+
+    private void awaitLeaders(String... byShard) {
+        await().atMost(PATIENCE).untilAsserted(() -> {
+            ClusterStatus status = clusters.get("n1").status();
+            assertThat(status.root().healthy()).isTrue();
+            assertThat(status.shards())
+                    .allMatch(ClusterStatus.GroupStatus::healthy)
+                    .extracting(shard -> shard.leader().orElseThrow())
+                    .containsExactly(byShard);
+        });
+    }
+
+    private void start(String... ids) throws Exception {
+        Settings settings = new Settings(Map.of(ClusterSettings.SHARDS.key(), Integer.toString(shards)));
+        List<Callable<ClusterService>> starts = new ArrayList<>();
+        for (String id : ids) {
+            Transport transport = network.join(id);
+            Path own = directory.resolve(id);
+            ReplicationService service =
+                    ReplicationService.start(own.resolve("replicas"), transport, settings, new SimpleMeterRegistry());
+            replication.put(id, service);
+            starts.add(() -> clusters.put(
+                    id,
+                    ClusterService.start(
+                            own.resolve("cluster"),
+                            configured,
+                            transport,
+                            service.groups(),
+                            service.replicas(),
+                            _ -> new Echo(),
+                            settings)));
+        }
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<ClusterService> started : threads.invokeAll(starts)) {
+                started.get();
+            }
+        }
+    }
+
+    private void stop(String... ids) {
+        for (String id : ids) {
+            network.leave(id);
+            if (clusters.containsKey(id)) {
+                clusters.remove(id).close();
+            }
+            replication.remove(id).close();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.tallyhouse.cluster;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.Settings;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FoundingTest {
+    private static ClusterMap found(List<ClusterNode> nodes) {
+        return StoredMaps.toMap(Founding.firstMap(nodes, Settings.DEFAULTS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 9})
+    void replicasAreOnDifferentNodesAndLeadersAreEven(int size) {
+        ClusterMap map = found(Nodes.numbered(size, 1));
+        assertThat(map.nodes()).isEqualTo(Nodes.numbered(size, 1));
+        assertThat(map.shards()).hasSize(24).containsKeys(1, 24);
+        for (Collection<List<String>> groups : List.of(map.shards().values(), map.placementGroups())) {
+            assertThat(groups)
+                    .allSatisfy(members -> assertThat(Set.copyOf(members)).hasSize(Math.min(3, size)));
+            Collection<Long> led = groups.stream()
+                    .collect(groupingBy(List::getFirst, counting()))
+                    .values();
+            assertThat(led).hasSize(size);
+            assertThat(Collections.max(led) - Collections.min(led)).isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void theOrderOfTheFoundersDoesNotMatter() {
+        assertThat(found(Nodes.numbered(5, 1).reversed())).isEqualTo(found(Nodes.numbered(5, 1)));
+    }
+
+    @Test
+    void nodesHoldOnlyWhatTheirRolesAllow() {
+        ClusterNode catalog = Nodes.node("c", 1, Set.of(Role.CATALOG));
+        ClusterNode worker = Nodes.node("w", 1, Set.of(Role.WORKER));
+        ClusterMap map = found(List.of(catalog, worker, Nodes.node("s", 1, Set.of(Role.STORE))));
+        assertThat(map.shards().values()).containsOnly(List.of("c"));
+        assertThat(map.placementGroups()).containsOnly(List.of("s"));
+
+        assertThatThrownBy(() -> found(List.of(catalog, worker))).hasMessageContaining("role STORE");
+    }
+}
