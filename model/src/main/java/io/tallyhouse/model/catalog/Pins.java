@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 
 /** Leases that keep one snapshot's files through expiry, compaction, rename and drop. An ended pin is {@code EXPIRED}. */
 public interface Pins {
-    /** Pins a readable snapshot, by default the head. A lease above the longest life of a pin is {@code INVALID}. */
+    /** Pins a retained or tagged snapshot, by default the head. A lease above the longest life of a pin is {@code INVALID}. */
     Pin pin(TableRef table, OptionalLong snapshotId, Duration lease);
 
     /** Extends the lease from now, but never past the longest life of a pin. */
@@ -19,11 +19,13 @@ public interface Pins {
 
     /**
      * Pins a readable snapshot, by default the head, for an Iceberg engine, and allows writes as long: at least {@link
-     * #holdDuration()} from now. All engines share one hold a snapshot, which is seldom extended.
+     * #holdDuration()} from now. All engines share one hold a snapshot, which is seldom extended, and never once the snapshot has expired.
      *
      * @return the table at the moment of the hold
      */
     TableDescription hold(TableRef table, OptionalLong snapshotId);
 
     Duration holdDuration();
+
+    Duration longestLife();
 }

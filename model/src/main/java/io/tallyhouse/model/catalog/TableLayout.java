@@ -23,9 +23,13 @@ public record TableLayout(
         Definition definition, Schema schema, Map<Integer, PartitionSpec> specs, Map<Integer, Type> measuredColumns) {
     public static final int MAX_MEASURED_COLUMNS = 100;
 
-    public static TableLayout parse(Definition definition, String schemaJson, List<DefinitionPart> specs) {
-        Schema schema = SchemaParser.fromJson(schemaJson);
-        Map<Integer, PartitionSpec> bound = specs.stream()
+    private static final int BYTES_PER_FIELD = 500;
+
+    /** @param parts the current schema, then the specs */
+    public static TableLayout parse(Definition definition, List<DefinitionPart> parts) {
+        Schema schema = SchemaParser.fromJson(parts.getFirst().getJson());
+        Map<Integer, PartitionSpec> bound = parts.stream()
+                .skip(1)
                 .collect(ImmutableMap.toImmutableMap(
                         DefinitionPart::getId,
                         spec -> JsonUtil.parse(spec.getJson(), json -> PartitionSpecParser.fromJson(schema, json))));
@@ -39,6 +43,12 @@ public record TableLayout(
                 .sorted(Comparator.comparingInt(NestedField::fieldId))
                 .limit(MAX_MEASURED_COLUMNS)
                 .collect(ImmutableMap.toImmutableMap(NestedField::fieldId, NestedField::type));
+    }
+
+    /** Roughly what it takes on the heap, for caches. */
+    public int estimatedBytes() {
+        return 4 * definition.getSerializedSize()
+                + BYTES_PER_FIELD * (schema.idToName().size() + 4 * specs.size());
     }
 
     public PartitionSpec defaultSpec() {

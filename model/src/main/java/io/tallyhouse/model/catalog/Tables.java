@@ -9,7 +9,7 @@ import java.util.Optional;
  * io.tallyhouse.model.RequestException}.
  *
  * <p>A snapshot is <em>readable</em> while it is retained, tagged or pinned. Asking for another gives {@code EXPIRED},
- * or {@code NOT_FOUND} if it is above the head.
+ * or {@code NOT_FOUND} if it is above the head. A pin serves only calls by id: by name, its snapshot has expired.
  */
 public interface Tables {
     Head head(TableRef table);

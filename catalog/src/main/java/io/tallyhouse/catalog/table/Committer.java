@@ -1,0 +1,163 @@
+package io.tallyhouse.catalog.table;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.RenderingDraft;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/** The path of a commit up to the log: plan it, find its files in the store, propose it. */
+final class Committer implements Commits {
+    private static final int MAX_CHECKS = 5;
+
+    private final ShardClient shards;
+    private final StoreChecks store;
+    private final Tables tables;
+    private final Pins pins;
+    private final RandomGenerator random;
+
+    Committer(ShardClient shards, StoreChecks store, Tables tables, Pins pins, RandomGenerator random) {
+        this.shards = shards;
+        this.store = store;
+        this.tables = tables;
+        this.pins = pins;
+        this.random = random;
+    }
+
+    @Override
+    public CommitResult commit(TableRef table, Commit commit) {
+        return commit(table, commit, false);
+    }
+
+    @Override
+    public Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys) {
+        if (keys.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            TableReply reply = shards.read(query(target(table))
+                    .setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys)));
+            return reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty();
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.NO_SUCH_TABLE) {
+                return Optional.empty();
+            }
+            throw failed;
+        }
+    }
+
+    @Override
+    public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
+        return firstAnswer(table.id(), keys)
+                .orElseGet(() ->
+                        new Restore(tables, pins, table, snapshotId).run(keys, commit -> commit(table, commit, true)));
+    }
+
+    @Override
+    public Rendering recordRendering(TableId table, RenderingDraft draft) {
+        return withRechecks(checkedAtIndex -> {
+                    if (checkedAtIndex != 0) {
+                        store.recheckObjects(table, List.of(draft));
+                    }
+                    return shards.execute(command(target(table))
+                            .setRecordRendering(TableCommand.Record.newBuilder()
+                                    .setDraft(draft)
+                                    .setCheckedAtIndex(checkedAtIndex)));
+                })
+                .getRendering();
+    }
+
+    @Override
+    public Head allowWrites(TableRef table, Duration duration) {
+        TableReply already = shards.read(query(target(table)).setAllowWritesMs(duration.toMillis()));
+        return already.hasHead()
+                ? already.getHead()
+                : shards.execute(command(target(table)).setAllowWritesMs(duration.toMillis()))
+                        .getHead();
+    }
+
+    private CommitResult commit(TableRef table, Commit commit, boolean revived) {
+        return withRechecks(checkedAtIndex -> {
+                    TableCommand.Land land;
+                    try {
+                        land = prepare(table.id(), commit, revived, checkedAtIndex);
+                    } catch (RequestException refused) {
+                        // The files of a commit that landed may have been compacted and collected since.
+                        CommitResult first =
+                                firstAnswer(table.id(), commit.getKeysList()).orElseThrow(() -> refused);
+                        return TableReply.newBuilder().setResult(first).build();
+                    }
+                    TableCommand.Builder command = command(target(table)).setLand(land);
+                    return land.getStage() == 0 ? shards.execute(command) : shards.land(command);
+                })
+                .getResult();
+    }
+
+    private TableCommand.Land prepare(TableId table, Commit commit, boolean revived, long checkedAtIndex) {
+        CommitPlan plan = new CommitPlan(commit, revived);
+        store.completeFiles(table, plan.newFiles());
+        if (checkedAtIndex != 0) {
+            store.recheckObjects(table, commit.getRenderingsList());
+        }
+        TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
+        List<FileChanges> parts = plan.parts();
+        if (parts.size() == 1) {
+            return land.setChanges(parts.getFirst()).build();
+        }
+        long stage = random.nextLong() | 1;
+        for (int index = 0; index < parts.size(); index++) {
+            stage(
+                    table,
+                    TableCommand.StagePart.newBuilder()
+                            .setStage(stage)
+                            .setIndex(index)
+                            .setChanges(parts.get(index).toByteString()));
+        }
+        return land.setStage(stage).setParts(parts.size()).build();
+    }
+
+    private void stage(TableId table, TableCommand.StagePart.Builder part) {
+        try {
+            shards.execute(command(target(table)).setStagePart(part));
+        } catch (RequestException failed) {
+            // Whatever became of the part, the commit has not begun.
+            throw failed.failure() == Failure.UNKNOWN
+                    ? Failure.UNAVAILABLE.because("the commit could not be staged", failed)
+                    : failed;
+        }
+    }
+
+    /** The first attempt claims index zero, which is true of any check and is enough for files uploaded lately. */
+    private static TableReply withRechecks(LongFunction<TableReply> attempt) {
+        long checkedAtIndex = 0;
+        for (int checks = 0; checks < MAX_CHECKS; checks++) {
+            TableReply reply = attempt.apply(checkedAtIndex);
+            checkedAtIndex = reply.getRecheckAtIndex();
+            if (checkedAtIndex == 0) {
+                return reply;
+            }
+        }
+        throw Failure.UNAVAILABLE.because("the table's files are being collected too fast to check this commit");
+    }
+}

@@ -1,0 +1,89 @@
+package io.tallyhouse.catalog.table;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.Groups;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tidies each shard that this node leads, and publishes what those shards hold and owe. */
+public final class Housekeeper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
+    private static final Duration IDLE_WAIT = Duration.ofMillis(500);
+    private static final Duration REPORT_PERIOD = Duration.ofSeconds(2);
+
+    private final TableShards shards;
+    private final Groups groups;
+    private final ShardGauges gauges;
+    private final Set<Integer> attended = ConcurrentHashMap.newKeySet();
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("housekeeper").factory());
+
+    public Housekeeper(TableShards shards, Groups groups, MeterRegistry metrics) {
+        this.shards = shards;
+        this.groups = groups;
+        this.gauges = new ShardGauges(shards.client(), metrics);
+    }
+
+    public Housekeeper start() {
+        threads.execute(() -> repeat(() -> true, this::attendNewShards));
+        threads.execute(() -> repeat(() -> true, this::report));
+        return this;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private Duration attendNewShards() {
+        for (int shard : ledShards()) {
+            if (attended.add(shard)) {
+                threads.execute(() -> {
+                    repeat(() -> groups.ledHere().contains(shard), () -> tidy(shard));
+                    attended.remove(shard);
+                });
+            }
+        }
+        return IDLE_WAIT;
+    }
+
+    /** Rests after a step for as long as it took, so a backlog takes less of a shard the busier that shard is. */
+    private Duration tidy(int shard) {
+        long startNanos = System.nanoTime();
+        return shards.tidy(shard) ? Duration.ofNanos(System.nanoTime() - startNanos) : IDLE_WAIT;
+    }
+
+    private Duration report() {
+        gauges.refresh(ledShards());
+        return REPORT_PERIOD;
+    }
+
+    private List<Integer> ledShards() {
+        return groups.ledHere().stream().filter(group -> group != Groups.ROOT).toList();
+    }
+
+    /** @param step says how long to wait before the next */
+    private void repeat(BooleanSupplier wanted, Supplier<Duration> step) {
+        while (wanted.getAsBoolean() && !threads.isShutdown()) {
+            Duration wait = IDLE_WAIT;
+            try {
+                wait = step.get();
+            } catch (RequestException noLeader) {
+                LOG.debug("housekeeping must wait: {}", noLeader.getMessage());
+            } catch (RuntimeException unexpected) {
+                LOG.warn("housekeeping failed", unexpected);
+            }
+            LockSupport.parkNanos(wait.toNanos());
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.tallyhouse.catalog.table;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.table.proto.Policy;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.table.state.Messages;
+import io.tallyhouse.catalog.table.state.Refusals;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.replication.Groups;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Sends commands and queries to table shards, and turns refusals into exceptions. */
+final class ShardClient {
+    /** How many large commits a request may wait behind before it is refused for now. */
+    private static final int MAX_LANDINGS = 20;
+
+    private final Groups groups;
+    private final IntSupplier shardCount;
+    private final Policy policy;
+
+    ShardClient(Groups groups, IntSupplier shardCount, Settings settings) {
+        this.groups = groups;
+        this.shardCount = shardCount;
+        this.policy = Policy.newBuilder()
+                .setKeyLifetimeMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
+                .setOrphanGraceMs(settings.get(TableSettings.ORPHAN_GRACE).toMillis())
+                .setHoldMs(settings.get(TableSettings.HOLD).toMillis())
+                .build();
+    }
+
+    static Target target(TableRef table) {
+        Target byId = target(table.id());
+        return table.name() == null
+                ? byId
+                : byId.toBuilder().setName(table.name()).build();
+    }
+
+    static Target target(TableId table) {
+        return Target.newBuilder()
+                .setTenant(table.tenant())
+                .setShard(table.shard())
+                .setSerial(table.serial())
+                .build();
+    }
+
+    static Target wholeShard(int shard) {
+        return Target.newBuilder().setShard(shard).build();
+    }
+
+    static List<TableId> ids(List<Target> tables) {
+        return tables.stream()
+                .map(table -> new TableId(table.getTenant(), table.getShard(), table.getSerial()))
+                .toList();
+    }
+
+    static TableCommand.Builder command(Target target) {
+        return TableCommand.newBuilder().setTarget(target);
+    }
+
+    static TableQuery.Builder query(Target target) {
+        return TableQuery.newBuilder().setTarget(target);
+    }
+
+    List<Integer> shards() {
+        return IntStream.rangeClosed(1, shardCount.getAsInt()).boxed().toList();
+    }
+
+    TableReply execute(TableCommand.Builder command) {
+        return afterLandings(command.getTarget(), 0, () -> propose(command));
+    }
+
+    TableReply read(TableQuery.Builder query) {
+        ByteString request =
+                ShardSection.TABLES.address(query.setPolicy(policy).build().toByteString());
+        return afterLandings(query.getTarget(), 0, () -> parse(groups.query(shardOf(query.getTarget()), request)));
+    }
+
+    /** Begins a staged commit and sees it through. */
+    TableReply land(TableCommand.Builder begin) {
+        long stage = begin.getLand().getStage();
+        TableReply reply = afterLandings(begin.getTarget(), stage, () -> propose(begin));
+        try {
+            reply = finish(begin.getTarget(), reply);
+        } catch (RequestException lost) {
+            throw Failure.UNKNOWN.because("the commit has begun to land, but its outcome is unknown", lost);
+        }
+        return Refusals.unlessRefused(reply);
+    }
+
+    /** A table that is landing another commit makes us help with it, since its sender may have died. */
+    private TableReply afterLandings(Target target, long ownStage, Supplier<TableReply> request) {
+        for (int landings = 0; landings < MAX_LANDINGS; landings++) {
+            TableReply reply = Refusals.unlessRefused(request.get());
+            if (reply.getLandingStage() == 0 || reply.getLandingStage() == ownStage) {
+                return reply;
+            }
+            try {
+                finish(target, reply);
+            } catch (RequestException theirs) {
+                throw Failure.UNAVAILABLE.because("the table is busy with a large commit", theirs);
+            }
+        }
+        throw Failure.UNAVAILABLE.because("the table is busy with large commits");
+    }
+
+    private TableReply finish(Target target, TableReply progress) {
+        TableReply reply = progress;
+        while (reply.getLandingStage() != 0) {
+            reply = propose(command(target.toBuilder().clearName().build()).setAdvanceStage(reply.getLandingStage()));
+        }
+        return reply;
+    }
+
+    private TableReply propose(TableCommand.Builder command) {
+        ByteString request =
+                ShardSection.TABLES.address(command.setPolicy(policy).build().toByteString());
+        if (request.size() > Groups.MAX_COMMAND_BYTES) {
+            throw Failure.TOO_LARGE.because("the change has over 4 MB of schemas, properties and summaries");
+        }
+        return parse(groups.propose(shardOf(command.getTarget()), request));
+    }
+
+    private int shardOf(Target target) {
+        if (target.getShard() > shardCount.getAsInt()) {
+            throw Failure.NO_SUCH_TABLE.because("Table does not exist");
+        }
+        return target.getShard();
+    }
+
+    private static TableReply parse(CompletableFuture<ByteString> reply) {
+        return Messages.parse(TableReply.parser(), Futures.await(reply));
+    }
+}

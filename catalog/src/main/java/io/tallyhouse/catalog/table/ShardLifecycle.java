@@ -1,0 +1,88 @@
+package io.tallyhouse.catalog.table;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import io.tallyhouse.catalog.table.proto.Nothing;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.table.proto.TenantRow;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.TableName;
+import java.util.Optional;
+
+/** Creates, renames and drops tables in their shards. */
+record ShardLifecycle(ShardClient shards) implements TableLifecycle {
+    @Override
+    public Naming naming(TableId table) {
+        return naming(shards.read(query(target(table)).setNaming(Nothing.getDefaultInstance())));
+    }
+
+    @Override
+    public Naming settledNaming(TableId table) {
+        return naming(shards.execute(command(target(table)).setSettleName(Nothing.getDefaultInstance())));
+    }
+
+    @Override
+    public void create(
+            TableId table, Optional<TableName> name, boolean view, DefinitionChange definition, long deadlineMs) {
+        TableCommand.Create.Builder create = TableCommand.Create.newBuilder()
+                .setView(view)
+                .setDefinition(definition)
+                .setOptions(TableProperties.options(definition))
+                .setDeadlineMs(deadlineMs);
+        name.ifPresent(create::setName);
+        shards.execute(command(target(table)).setCreate(create));
+    }
+
+    @Override
+    public void rename(TableId table, long nameVersion, TableName to, long deadlineMs) {
+        shards.execute(command(target(table))
+                .setRename(nameChange(nameVersion, deadlineMs).setTo(to)));
+    }
+
+    @Override
+    public void drop(TableId table, long nameVersion, long deadlineMs) {
+        shards.execute(command(target(table)).setRename(nameChange(nameVersion, deadlineMs)));
+    }
+
+    @Override
+    public void setTenantRetention(int shard, int tenant, long version, Retention retention) {
+        changeTenant(
+                shard,
+                tenant,
+                TenantRow.newBuilder().setRetentionVersion(version).setRetention(TableProperties.capped(retention)));
+    }
+
+    @Override
+    public boolean deleteTenant(int shard, int tenant) {
+        return changeTenant(shard, tenant, TenantRow.newBuilder().setDeleted(true))
+                .getEmpty();
+    }
+
+    private TableReply changeTenant(int shard, int tenant, TenantRow.Builder change) {
+        Target target = Target.newBuilder().setShard(shard).setTenant(tenant).build();
+        TableReply reply;
+        do {
+            reply = shards.execute(command(target).setChangeTenant(change));
+        } while (!reply.getTold());
+        return reply;
+    }
+
+    private static TableCommand.Rename.Builder nameChange(long nameVersion, long deadlineMs) {
+        return TableCommand.Rename.newBuilder().setNameVersion(nameVersion).setDeadlineMs(deadlineMs);
+    }
+
+    private static Naming naming(TableReply reply) {
+        Head head = reply.getHead();
+        return new Naming(
+                head.hasName() ? Optional.of(head.getName()) : Optional.empty(),
+                head.getNameVersion(),
+                reply.getTimeMs());
+    }
+}

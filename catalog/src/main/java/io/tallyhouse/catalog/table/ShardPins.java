@@ -1,0 +1,68 @@
+package io.tallyhouse.catalog.table;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import io.tallyhouse.catalog.table.proto.HoldRequest;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/** Takes, renews and ends pins in their tables' shards. */
+record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration) implements Pins {
+    @Override
+    public Pin pin(TableRef table, OptionalLong snapshotId, Duration lease) {
+        TableCommand.TakePin.Builder take =
+                TableCommand.TakePin.newBuilder().setLeaseMs(leaseMs(lease)).setLifeMs(longestLife.toMillis());
+        snapshotId.ifPresent(take::setSnapshotId);
+        return shards.execute(command(target(table)).setTakePin(take)).getPin();
+    }
+
+    @Override
+    public Pin renew(TableId table, long number, Duration lease) {
+        return shards.execute(command(target(table))
+                        .setRenewPin(TableCommand.RenewPin.newBuilder()
+                                .setNumber(number)
+                                .setLeaseMs(leaseMs(lease))))
+                .getPin();
+    }
+
+    @Override
+    public Pin find(TableId table, long number) {
+        return shards.read(query(target(table)).setPin(number)).getPin();
+    }
+
+    @Override
+    public void release(TableId table, long number) {
+        // Holds have the numbers below one, and are shared, so nobody may end one.
+        if (number > 0) {
+            shards.execute(command(target(table)).setReleasePin(number));
+        }
+    }
+
+    @Override
+    public TableDescription hold(TableRef table, OptionalLong snapshotId) {
+        HoldRequest.Builder hold = HoldRequest.newBuilder();
+        snapshotId.ifPresent(hold::setSnapshotId);
+        TableReply already = shards.read(query(target(table)).setHold(hold));
+        return already.hasDescription()
+                ? already.getDescription()
+                : shards.execute(command(target(table)).setHold(hold)).getDescription();
+    }
+
+    private long leaseMs(Duration lease) {
+        if (!lease.isPositive() || lease.compareTo(longestLife) > 0) {
+            throw Failure.INVALID.because(
+                    "a lease must be above zero and at most " + longestLife.toSeconds() + " seconds");
+        }
+        return lease.toMillis();
+    }
+}

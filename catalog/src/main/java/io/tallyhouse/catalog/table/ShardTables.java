@@ -1,0 +1,138 @@
+package io.tallyhouse.catalog.table;
+
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import io.tallyhouse.catalog.table.proto.Nothing;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.ChangeScan;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.TableStatistics;
+import io.tallyhouse.model.catalog.Tables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+
+/** Reads tables from their shards. */
+final class ShardTables implements Tables {
+    private static final long LAYOUT_CACHE_BYTES =
+            Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    private final ShardClient shards;
+    private final Cache<TableId, TableLayout> layouts = Caffeine.newBuilder()
+            .maximumWeight(LAYOUT_CACHE_BYTES)
+            .<TableId, TableLayout>weigher((table, layout) -> layout.estimatedBytes())
+            .build();
+
+    ShardTables(ShardClient shards) {
+        this.shards = shards;
+    }
+
+    @Override
+    public Head head(TableRef table) {
+        return shards.read(query(target(table)).setHead(Nothing.getDefaultInstance()))
+                .getHead();
+    }
+
+    @Override
+    public TableDescription describe(TableRef table) {
+        return shards.read(query(target(table)).setDescribe(Nothing.getDefaultInstance()))
+                .getDescription();
+    }
+
+    @Override
+    public Definition definition(TableId table, long version) {
+        return shards.read(query(target(table)).setDefinition(version)).getDefinition();
+    }
+
+    @Override
+    public List<DefinitionPart> parts(TableId table, DefinitionPart.Kind kind, List<Integer> ids) {
+        List<DefinitionPart> parts = new ArrayList<>();
+        // A wide table's schema is hundreds of kilobytes.
+        for (List<Integer> batch : Lists.partition(ids, 32)) {
+            parts.addAll(shards.read(query(target(table))
+                            .setParts(
+                                    TableQuery.Parts.newBuilder().setKind(kind).addAllIds(batch)))
+                    .getPartsList());
+        }
+        return parts;
+    }
+
+    @Override
+    public TableLayout layout(TableId table, long minVersion) {
+        TableLayout cached = layouts.getIfPresent(table);
+        if (cached != null && cached.definition().getVersion() >= minVersion) {
+            return cached;
+        }
+        TableReply reply = shards.read(query(target(table)).setLayout(Nothing.getDefaultInstance()));
+        TableLayout fresh = TableLayout.parse(reply.getDefinition(), reply.getPartsList());
+        layouts.asMap()
+                .merge(
+                        table,
+                        fresh,
+                        BinaryOperator.maxBy(Comparator.comparingLong(
+                                layout -> layout.definition().getVersion())));
+        return fresh;
+    }
+
+    @Override
+    public List<Snapshot> snapshots(TableRef table, long afterId, int limit) {
+        return shards.read(query(target(table))
+                        .setSnapshots(
+                                TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit)))
+                .getSnapshotsList();
+    }
+
+    @Override
+    public Snapshot snapshot(TableRef table, long snapshotId) {
+        return shards.read(query(target(table)).setSnapshot(snapshotId)).getSnapshots(0);
+    }
+
+    @Override
+    public Snapshot snapshotAt(TableRef table, long timestampMs) {
+        return shards.read(query(target(table)).setSnapshotAtWallMs(timestampMs))
+                .getSnapshots(0);
+    }
+
+    @Override
+    public FilePage files(TableRef table, FileScan scan) {
+        return shards.read(query(target(table)).setFiles(scan)).getFiles();
+    }
+
+    @Override
+    public FilePage changes(TableId table, ChangeScan scan) {
+        return shards.read(query(target(table)).setChanges(scan)).getFiles();
+    }
+
+    @Override
+    public TableStatistics statistics(TableRef table) {
+        TableReply reply = shards.read(query(target(table)).setStatistics(Nothing.getDefaultInstance()));
+        return TableStatistics.newBuilder()
+                .setHead(reply.getHead())
+                .addAllColumns(reply.getColumnsList())
+                .build();
+    }
+
+    @Override
+    public Optional<Rendering> latestRendering(TableId table, String name, long snapshotId) {
+        TableReply reply = shards.read(query(target(table))
+                .setLatestRendering(Rendering.newBuilder().setName(name).setSnapshotId(snapshotId)));
+        return reply.hasRendering() ? Optional.of(reply.getRendering()) : Optional.empty();
+    }
+}

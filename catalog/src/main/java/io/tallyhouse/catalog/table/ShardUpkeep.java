@@ -1,0 +1,130 @@
+package io.tallyhouse.catalog.table;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+import static io.tallyhouse.catalog.table.ShardClient.wholeShard;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.catalog.table.proto.Nothing;
+import io.tallyhouse.catalog.table.proto.ObjectWrite;
+import io.tallyhouse.catalog.table.proto.Queue;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.store.ObjectVersion;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Hands out the shards' due work. */
+final class ShardUpkeep implements Upkeep {
+    private record Turn(int shard, Queue queue) {}
+
+    private final ShardClient shards;
+    private final Map<Turn, Integer> lastTenants = new ConcurrentHashMap<>();
+
+    ShardUpkeep(ShardClient shards) {
+        this.shards = shards;
+    }
+
+    /** Does one small step of the upkeep that needs no worker, and says whether there was any to do. */
+    boolean tidy(int shard) {
+        List<Target> due = due(shard, Queue.TIDY, 32);
+        if (!due.isEmpty()) {
+            passTurn(
+                    shard,
+                    Queue.TIDY,
+                    shards.execute(command(wholeShard(shard))
+                                    .setTidy(TableCommand.Tidy.newBuilder().addAllTables(due)))
+                            .getTablesList());
+        }
+        return !due.isEmpty();
+    }
+
+    @Override
+    public List<TableId> claim(int shard, Chore chore, int limit, Duration lease) {
+        Queue queue = Queue.valueOf(chore.name());
+        List<Target> due = due(shard, queue, limit);
+        if (due.isEmpty()) {
+            return List.of();
+        }
+        passTurn(shard, queue, due);
+        return ShardClient.ids(shards.execute(command(wholeShard(shard))
+                        .setClaim(TableCommand.Claim.newBuilder()
+                                .setQueue(queue)
+                                .addAllTables(due)
+                                .setLeaseMs(lease.toMillis())))
+                .getTablesList());
+    }
+
+    @Override
+    public List<ObjectVersion> doomed(TableId table, int limit) {
+        return shards.read(query(target(table)).setDoomed(limit)).getObjectsList().stream()
+                .map(object -> new ObjectVersion(TablePaths.key(table, object.getPath()), object.getWriteId()))
+                .toList();
+    }
+
+    @Override
+    public void forget(TableId table, List<ObjectVersion> deleted) {
+        // Small commands, since commits wait behind each. An empty list still ends the chore.
+        List<List<ObjectVersion>> batches = deleted.isEmpty() ? List.of(deleted) : Lists.partition(deleted, 256);
+        for (List<ObjectVersion> batch : batches) {
+            TableCommand.Forget.Builder forget = TableCommand.Forget.newBuilder();
+            batch.forEach(object -> forget.addObjects(ObjectWrite.newBuilder()
+                    .setPath(TablePaths.pathOfKey(object.key()))
+                    .setWriteId(object.writeId())));
+            shards.execute(command(target(table)).setForget(forget));
+        }
+    }
+
+    @Override
+    public Fence raiseFence(TableId table) {
+        var fence = shards.execute(command(target(table)).setRaiseFence(Nothing.getDefaultInstance()))
+                .getFence();
+        return new Fence(fence.getBeforeWallMs(), fence.getLast());
+    }
+
+    @Override
+    public List<String> unknownKeys(TableId table, List<String> keys) {
+        TableQuery.Paths.Builder paths =
+                TableQuery.Paths.newBuilder().addAllPaths(Lists.transform(keys, TablePaths::pathOfKey));
+        return shards.read(query(target(table)).setUnknownPaths(paths)).getObjectsList().stream()
+                .map(object -> TablePaths.key(table, object.getPath()))
+                .toList();
+    }
+
+    @Override
+    public void finishSweep(TableId table, Fence fence) {
+        TableCommand.Builder finish = command(target(table));
+        finish.getFinishSweepBuilder().setBeforeWallMs(fence.beforeMs()).setLast(fence.last());
+        shards.execute(finish);
+    }
+
+    @Override
+    public void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again) {
+        TableCommand.FinishCompaction.Builder finish =
+                TableCommand.FinishCompaction.newBuilder().setThroughSnapshot(throughSnapshot);
+        again.ifPresent(wait -> finish.setAgainMs(wait.toMillis()));
+        shards.execute(command(target(table)).setFinishCompaction(finish));
+    }
+
+    private List<Target> due(int shard, Queue queue, int limit) {
+        int afterTenant = lastTenants.getOrDefault(new Turn(shard, queue), 0);
+        return shards.read(query(wholeShard(shard))
+                        .setDue(TableQuery.Due.newBuilder()
+                                .setQueue(queue)
+                                .setAfterTenant(afterTenant)
+                                .setLimit(limit)))
+                .getTablesList();
+    }
+
+    private void passTurn(int shard, Queue queue, List<Target> served) {
+        lastTenants.put(new Turn(shard, queue), served.getLast().getTenant());
+    }
+}

@@ -1,0 +1,81 @@
+package io.tallyhouse.catalog.table;
+
+import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.table.proto.TableOptions;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.TableLayout;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.iceberg.SchemaParser;
+
+/** Reads the table properties that the catalog acts on, so that the state machine never parses users' text. */
+final class TableProperties {
+    private static final String MAX_AGE_MS = "history.expire.max-snapshot-age-ms";
+    private static final String MIN_SNAPSHOTS = "history.expire.min-snapshots-to-keep";
+    private static final String MAX_SNAPSHOTS = "history.expire.max-snapshots-to-keep";
+    private static final String COMPACTION = "compaction.enabled";
+
+    /** As good as for ever, and safe to add to a time. */
+    private static final long FOR_EVER = Duration.ofDays(1000 * 365).toMillis();
+
+    private static final int MAX_DEFINITION_BYTES = 1 << 20;
+    private static final int MAX_TAGS = 1_000;
+
+    private TableProperties() {}
+
+    static TableOptions options(DefinitionChange change) {
+        Definition next = change.getNext();
+        if (next.getSerializedSize() > MAX_DEFINITION_BYTES || next.getTagsCount() > MAX_TAGS) {
+            throw Failure.TOO_LARGE.because("a table has at most 1 MB of properties and " + MAX_TAGS + " tags");
+        }
+        Map<String, String> properties = next.getPropertiesMap();
+        TableOptions.Builder options = TableOptions.newBuilder()
+                .setRetention(capped(Retention.newBuilder()
+                        .setMaxAgeMs(number(properties, MAX_AGE_MS, 0))
+                        .setMinSnapshots(number(properties, MIN_SNAPSHOTS, 1))
+                        .setMaxSnapshots(number(properties, MAX_SNAPSHOTS, 1))
+                        .build()))
+                .setCompactionDisabled(!flag(properties, COMPACTION));
+        for (DefinitionPart part : change.getAddedPartsList()) {
+            if (part.getKind() == DefinitionPart.Kind.SCHEMA && part.getId() == next.getCurrentSchemaId()) {
+                options.addAllMeasuredColumns(TableLayout.measuredColumns(SchemaParser.fromJson(part.getJson()))
+                        .keySet());
+            }
+        }
+        return options.build();
+    }
+
+    static Retention capped(Retention retention) {
+        return Retention.newBuilder()
+                .setMaxAgeMs(Math.clamp(retention.getMaxAgeMs(), 0, FOR_EVER))
+                .setMinSnapshots(Math.clamp(retention.getMinSnapshots(), 0, FOR_EVER))
+                .setMaxSnapshots(Math.clamp(retention.getMaxSnapshots(), 0, FOR_EVER))
+                .build();
+    }
+
+    /** Zero if the property is not set, and otherwise at least one. */
+    private static long number(Map<String, String> properties, String name, long least) {
+        String text = properties.get(name);
+        if (text == null) {
+            return 0;
+        }
+        Long value = Longs.tryParse(text.strip());
+        if (value == null || value < least) {
+            throw Failure.INVALID.because(
+                    "property %s must be a whole number of at least %d, not '%s'".formatted(name, least, text));
+        }
+        return Math.max(1, value);
+    }
+
+    private static boolean flag(Map<String, String> properties, String name) {
+        String text = properties.getOrDefault(name, "true").strip();
+        if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+            throw Failure.INVALID.because("property %s must be true or false, not '%s'".formatted(name, text));
+        }
+        return Boolean.parseBoolean(text);
+    }
+}

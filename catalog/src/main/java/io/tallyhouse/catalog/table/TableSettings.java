@@ -1,0 +1,21 @@
+package io.tallyhouse.catalog.table;
+
+import io.tallyhouse.model.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** How long the catalog keeps things. */
+public final class TableSettings {
+    public static final Setting<Duration> PIN_MAX =
+            Setting.seconds("pin.max-seconds", 86_400, "The longest life of a pin, renewals included");
+    public static final Setting<Duration> HOLD = Setting.seconds(
+            "iceberg.hold-seconds", 90_000, "How long a snapshot that an Iceberg engine has loaded stays readable");
+    public static final Setting<Duration> REQUEST_KEY = Setting.seconds(
+            "request-key.seconds", 3_600, "How long a resend gets the first answer, even if its snapshot has expired");
+    public static final Setting<Duration> ORPHAN_GRACE =
+            Setting.seconds("orphan.grace-seconds", 259_200, "How long after its upload a file can still be committed");
+
+    public static final List<Setting<?>> ALL = List.of(PIN_MAX, HOLD, REQUEST_KEY, ORPHAN_GRACE);
+
+    private TableSettings() {}
+}

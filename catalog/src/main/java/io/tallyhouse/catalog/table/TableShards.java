@@ -1,0 +1,44 @@
+package io.tallyhouse.catalog.table;
+
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.replication.Groups;
+import java.security.SecureRandom;
+import java.util.function.IntSupplier;
+
+/** Any node's way to the tables of every shard. */
+public final class TableShards {
+    private final ShardClient shards;
+    private final ShardUpkeep upkeep;
+    private final Catalog catalog;
+
+    public TableShards(Groups groups, IntSupplier shardCount, ObjectStore store, Settings settings) {
+        this.shards = new ShardClient(groups, shardCount, settings);
+        this.upkeep = new ShardUpkeep(shards);
+        Tables tables = new ShardTables(shards);
+        Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
+        Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom());
+        this.catalog = new Catalog(shards::shards, tables, commits, pins, upkeep, new ShardInventory(shards));
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public TableLifecycle lifecycle() {
+        return new ShardLifecycle(shards);
+    }
+
+    /** One small step of expiry and of the other upkeep that needs no worker. False if none was due. */
+    public boolean tidy(int shard) {
+        return upkeep.tidy(shard);
+    }
+
+    ShardClient client() {
+        return shards;
+    }
+}

@@ -1,0 +1,97 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.model.catalog.Bounds;
+import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.ColumnStatistics;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.TableStatistics;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A table's statistics by column, as a commit changes them. */
+final class ColumnSums {
+    private final Map<Integer, ColumnStatistics.Builder> columns = new LinkedHashMap<>();
+    private boolean changed;
+
+    ColumnSums(List<ColumnStatistics> start) {
+        start.forEach(column -> columns.put(column.getFieldId(), column.toBuilder()));
+        changed = !start.isEmpty();
+    }
+
+    static List<ColumnStatistics> stored(TableView table) {
+        TableStatistics statistics = table.find(table.key(RowKind.STATISTICS), TableStatistics.parser());
+        return statistics == null ? List.of() : statistics.getColumnsList();
+    }
+
+    void add(FileEntry file) {
+        if (file.getKind() != FileKind.DATA) {
+            return;
+        }
+        for (ColumnMetrics metrics : file.getColumnsList()) {
+            changed = true;
+            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
+            // Replacing a table can give a field id to a column of another type.
+            if (column == null || column.getOrder() != metrics.getOrder()) {
+                column = ColumnStatistics.newBuilder()
+                        .setFieldId(metrics.getFieldId())
+                        .setOrder(metrics.getOrder());
+                columns.put(metrics.getFieldId(), column);
+            }
+            count(column, metrics, 1);
+            if (metrics.hasLower()
+                    && (!column.hasLower()
+                            || Bounds.compare(column.getOrder(), metrics.getLower(), column.getLower()) < 0)) {
+                column.setLower(metrics.getLower());
+            }
+            if (metrics.hasUpper()
+                    && (!column.hasUpper()
+                            || Bounds.compare(column.getOrder(), metrics.getUpper(), column.getUpper()) > 0)) {
+                column.setUpper(metrics.getUpper());
+            }
+        }
+    }
+
+    void subtract(FileEntry file) {
+        if (file.getKind() != FileKind.DATA) {
+            return;
+        }
+        for (ColumnMetrics metrics : file.getColumnsList()) {
+            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
+            if (column != null && column.getOrder() == metrics.getOrder()) {
+                count(column, metrics, -1);
+            }
+        }
+    }
+
+    /** An empty list keeps them all. */
+    void keepOnly(List<Integer> fieldIds) {
+        if (!fieldIds.isEmpty()) {
+            columns.keySet().retainAll(Set.copyOf(fieldIds));
+        }
+    }
+
+    List<ColumnStatistics> toList() {
+        List<ColumnStatistics> built = new ArrayList<>(columns.size());
+        columns.values().forEach(column -> built.add(column.build()));
+        return built;
+    }
+
+    void store(TableEdit table) {
+        if (changed) {
+            table.put(
+                    table.key(RowKind.STATISTICS),
+                    TableStatistics.newBuilder().addAllColumns(toList()).build());
+        }
+    }
+
+    private static void count(ColumnStatistics.Builder column, ColumnMetrics metrics, int sign) {
+        if (metrics.hasNullCount()) {
+            column.setNullCount(column.getNullCount() + sign * metrics.getNullCount())
+                    .setCountedFiles(column.getCountedFiles() + sign);
+        }
+    }
+}

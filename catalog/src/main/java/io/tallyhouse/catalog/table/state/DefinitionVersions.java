@@ -1,0 +1,117 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.TableOptions;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A table's schemas, specs, properties and tags, version by version. */
+final class DefinitionVersions {
+    private DefinitionVersions() {}
+
+    /** @param lastSnapshot the head once the commit has landed */
+    static void check(TableView table, DefinitionChange change, long lastSnapshot) {
+        for (DefinitionPart part : change.getAddedPartsList()) {
+            DefinitionPart existing = findPart(table, part.getKind(), part.getId());
+            if (existing != null && !existing.equals(part)) {
+                throw Failure.CONFLICT.because(
+                        "the table has had another %s with id %d".formatted(describe(part.getKind()), part.getId()));
+            }
+        }
+        Definition next = change.getNext();
+        requirePart(table, change, DefinitionPart.Kind.SCHEMA, next.getCurrentSchemaId());
+        requirePart(table, change, DefinitionPart.Kind.SPEC, next.getDefaultSpecId());
+        for (long snapshotId : next.getTagsMap().values()) {
+            if (snapshotId <= table.head().getSnapshotId() || snapshotId > lastSnapshot) {
+                History.require(table, snapshotId, false);
+            }
+        }
+    }
+
+    static void write(TableEdit table, DefinitionChange change, TableOptions options) {
+        long version = table.head().getDefinitionVersion();
+        Definition next = change.getNext().toBuilder()
+                .setVersion(version + 1)
+                .setCreatedAtMs(table.head().getUpdatedAtMs())
+                .build();
+        if (version > 0) {
+            moveTags(table, table.definition(), next);
+            // An engine may ask for the metadata file of its load for as long as its hold lasts.
+            Timers.deleteRowAt(table, table.now.logTimeMs() + table.policy.getHoldMs() * 9 / 8, key(table, version));
+        }
+        change.getAddedPartsList().forEach(part -> table.put(partKey(table, part.getKind(), part.getId()), part));
+        table.put(key(table, next.getVersion()), next);
+        table.editHead()
+                .setDefinitionVersion(next.getVersion())
+                .setMetadataVersion(table.head().getMetadataVersion() + 1)
+                .setSchemaId(next.getCurrentSchemaId())
+                .setSpecId(next.getDefaultSpecId());
+        if (version > 0 && !table.row.getRetention().equals(options.getRetention())) {
+            table.tidySoon();
+        }
+        table.row.setRetention(options.getRetention()).setCompactionDisabled(options.getCompactionDisabled());
+    }
+
+    static Definition version(TableView table, long version) {
+        Definition definition = table.find(key(table, version), Definition.parser());
+        if (definition == null) {
+            throw Failure.EXPIRED.because("version " + version + " of the table's definition is not kept");
+        }
+        return definition;
+    }
+
+    static @Nullable DefinitionPart findPart(TableView table, DefinitionPart.Kind kind, int id) {
+        return table.find(partKey(table, kind, id), DefinitionPart.parser());
+    }
+
+    /** The current schema, then every spec: a live file may use one that the definition no longer lists. */
+    static List<DefinitionPart> layoutParts(TableView table) {
+        List<DefinitionPart> parts = new ArrayList<>();
+        parts.add(table.require(
+                partKey(table, DefinitionPart.Kind.SCHEMA, table.head().getSchemaId()), DefinitionPart.parser()));
+        for (Row spec :
+                table.take(table.key(RowKind.PART).addByte(DefinitionPart.Kind.SPEC_VALUE), Integer.MAX_VALUE)) {
+            parts.add(Messages.parse(DefinitionPart.parser(), spec.value()));
+        }
+        return parts;
+    }
+
+    /** New tags come first, so that a snapshot whose tag is only renamed is never released. */
+    private static void moveTags(TableEdit table, Definition from, Definition to) {
+        forEachTagOnlyIn(to, from, snapshotId -> HeldSnapshots.adjust(table, snapshotId, 0, 1));
+        forEachTagOnlyIn(from, to, snapshotId -> HeldSnapshots.adjust(table, snapshotId, 0, -1));
+    }
+
+    private static void forEachTagOnlyIn(Definition one, Definition other, LongConsumer action) {
+        one.getTagsMap().forEach((name, snapshotId) -> {
+            if (!snapshotId.equals(other.getTagsMap().get(name))) {
+                action.accept(snapshotId);
+            }
+        });
+    }
+
+    private static void requirePart(TableView table, DefinitionChange change, DefinitionPart.Kind kind, int id) {
+        if (change.getAddedPartsList().stream().noneMatch(part -> part.getKind() == kind && part.getId() == id)
+                && findPart(table, kind, id) == null) {
+            throw Failure.INVALID.because("the table has no %s with id %d".formatted(describe(kind), id));
+        }
+    }
+
+    private static String describe(DefinitionPart.Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    private static Key key(TableView table, long version) {
+        return table.key(RowKind.DEFINITION).addLong(version);
+    }
+
+    private static Key partKey(TableView table, DefinitionPart.Kind kind, int id) {
+        return table.key(RowKind.PART).addByte(kind.getNumber()).addInt(id);
+    }
+}

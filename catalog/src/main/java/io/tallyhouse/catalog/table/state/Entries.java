@@ -1,0 +1,88 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.model.catalog.FileEntry;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a file's entry and the rows that index it in step, from adding through removal to discarding. */
+final class Entries {
+    private Entries() {}
+
+    static @Nullable FileEntry findLive(TableView table, String path) {
+        PathRow object = table.path(path);
+        return object == null || object.getLiveEntry().isEmpty()
+                ? null
+                : table.require(
+                        table.key(RowKind.LIVE).add(object.getLiveEntry().toByteArray()), FileEntry.parser());
+    }
+
+    static FileEntry byKey(TableView table, byte[] entryKey) {
+        FileEntry live = table.find(table.key(RowKind.LIVE).add(entryKey), FileEntry.parser());
+        return live != null ? live : table.require(table.key(RowKind.REMOVED).add(entryKey), FileEntry.parser());
+    }
+
+    static void add(TableEdit table, FileEntry file, PathRow.Builder object) {
+        byte[] entryKey = EntryKeys.of(file);
+        table.put(table.key(RowKind.LIVE).add(entryKey), file);
+        table.put(additionKey(table, file), entryKey);
+        KnownObjects.put(
+                table,
+                file.getPath(),
+                object.setEntries(object.getEntries() + 1).setLiveEntry(ByteString.copyFrom(entryKey)));
+    }
+
+    static void remove(TableEdit table, FileEntry live, long snapshotId) {
+        byte[] entryKey = EntryKeys.of(live);
+        FileEntry removed = live.toBuilder().setRemovedSnapshot(snapshotId).build();
+        table.delete(table.key(RowKind.LIVE).add(entryKey));
+        table.put(table.key(RowKind.REMOVED).add(entryKey), removed);
+        table.put(removalKey(table, removed), entryKey);
+        KnownObjects.put(table, live.getPath(), pathRow(table, live).toBuilder().clearLiveEntry());
+        Garbage.retireFile(table, entryKey, snapshotId);
+        table.row
+                .setRemovedFiles(table.row.getRemovedFiles() + 1)
+                .setLastRemoval(Math.max(table.row.getLastRemoval(), snapshotId));
+    }
+
+    /** For a removed entry that no readable snapshot holds. */
+    static void discard(TableEdit table, byte[] entryKey) {
+        Key key = table.key(RowKind.REMOVED).add(entryKey);
+        FileEntry file = table.require(key, FileEntry.parser());
+        table.delete(key);
+        table.delete(removalKey(table, file));
+        table.row.setRemovedFiles(table.row.getRemovedFiles() - 1);
+        unlink(table, file, pathRow(table, file));
+    }
+
+    /** For a dropped table's entry that no pin holds; it skips the queue. */
+    static void discardLive(TableEdit table, FileEntry live) {
+        table.delete(table.key(RowKind.LIVE).add(EntryKeys.of(live)));
+        unlink(table, live, pathRow(table, live).toBuilder().clearLiveEntry().build());
+    }
+
+    private static void unlink(TableEdit table, FileEntry file, PathRow object) {
+        table.delete(additionKey(table, file));
+        if (object.getEntries() == 1) {
+            KnownObjects.doom(table, file.getPath(), object);
+        } else {
+            KnownObjects.put(table, file.getPath(), object.toBuilder().setEntries(object.getEntries() - 1));
+        }
+    }
+
+    private static PathRow pathRow(TableView table, FileEntry file) {
+        return Objects.requireNonNull(table.path(file.getPath()));
+    }
+
+    private static Key additionKey(TableView table, FileEntry file) {
+        return table.key(RowKind.ADDITION).addLong(file.getAddedSnapshot()).addInt(file.getOrdinal());
+    }
+
+    private static Key removalKey(TableView table, FileEntry file) {
+        return table.key(RowKind.REMOVAL)
+                .addLong(file.getRemovedSnapshot())
+                .addLong(file.getAddedSnapshot())
+                .addInt(file.getOrdinal());
+    }
+}

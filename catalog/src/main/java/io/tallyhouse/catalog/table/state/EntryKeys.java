@@ -1,0 +1,66 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import java.util.Arrays;
+
+/**
+ * Where a file's entry sorts within its table: deletes before data, then by spec and partition, then in the order of
+ * adding. It stays the same when the file is removed, so a listing can be resumed across any commit.
+ */
+final class EntryKeys {
+    static final int DELETES = 0;
+    static final int DATA = 1;
+
+    /** The length of the adding snapshot and the ordinal, which end the key. */
+    private static final int ORIGIN_BYTES = Long.BYTES + Integer.BYTES;
+
+    private static final int UNPARTITIONED = 0;
+    private static final int PARTITIONED = 1;
+    private static final int SPEC_OFFSET = 2;
+
+    private EntryKeys() {}
+
+    static byte[] of(FileEntry file) {
+        return partition(file.getKind() == FileKind.DATA ? DATA : DELETES, file.getSpecId(), file.getPartition())
+                .addLong(file.getAddedSnapshot())
+                .addInt(file.getOrdinal())
+                .bytes();
+    }
+
+    /** All unpartitioned specs share one prefix, since their equality deletes apply to the whole table. */
+    static Key partition(int group, int specId, ByteString partition) {
+        return partition.isEmpty()
+                ? new Key().addByte(group).addByte(UNPARTITIONED)
+                : spec(group, specId).add(partition.toByteArray());
+    }
+
+    static Key spec(int group, int specId) {
+        return new Key().addByte(group).addByte(PARTITIONED).addInt(specId);
+    }
+
+    static byte[] partitionPrefix(byte[] entryKey) {
+        return Arrays.copyOf(entryKey, entryKey.length - ORIGIN_BYTES);
+    }
+
+    static long addedSnapshot(byte[] entryKey) {
+        return Key.longAt(entryKey, entryKey.length - ORIGIN_BYTES);
+    }
+
+    static int group(byte[] partitionPrefix) {
+        return partitionPrefix[0];
+    }
+
+    static boolean isPartitioned(byte[] partitionPrefix) {
+        return partitionPrefix[1] == PARTITIONED;
+    }
+
+    static int specId(byte[] partitionPrefix) {
+        return Key.intAt(partitionPrefix, SPEC_OFFSET);
+    }
+
+    static ByteString partitionValues(byte[] partitionPrefix) {
+        return ByteString.copyFrom(Key.tail(partitionPrefix, SPEC_OFFSET + Integer.BYTES));
+    }
+}

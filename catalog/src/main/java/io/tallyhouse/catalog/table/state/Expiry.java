@@ -1,0 +1,111 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.RetentionOrBuilder;
+import io.tallyhouse.replication.Rows;
+import java.time.Duration;
+
+/**
+ * Moves the floor, and deletes the rows below it. A snapshot's age counts from when the next one replaced it, so that
+ * a bad load on a long-idle table can still be undone.
+ */
+final class Expiry {
+    private static final long DEFAULT_MAX_AGE_MS = Duration.ofDays(7).toMillis();
+    private static final long DEFAULT_MAX_SNAPSHOTS = 1000;
+
+    /** A busy table is tidied this many times in a retention period or a key's lifetime, and not at each commit. */
+    private static final int BATCHES = 10;
+
+    private Expiry() {}
+
+    /** A commit's share: it reads nothing, and leaves the rest to a later tidying. */
+    static void afterCommit(TableEdit table) {
+        Retention retention = retention(table);
+        raiseFloor(table, table.head().getSnapshotId() - retention.getMaxSnapshots() + 1);
+        if (table.head().getFloor() < highestFloor(table, retention)) {
+            table.tidyBy(table.now.logTimeMs() + retention.getMaxAgeMs());
+        }
+    }
+
+    static void raiseFloor(TableEdit table, long floor) {
+        if (floor > table.head().getFloor()) {
+            table.editHead().setFloor(floor).setMetadataVersion(table.head().getMetadataVersion() + 1);
+            table.tidyBy(table.now.logTimeMs() + (Garbage.isJudgementDue(table) ? 0 : RequestKeys.keptMs(table)));
+        }
+    }
+
+    static void expire(TableEdit table) {
+        Retention retention = retention(table);
+        long nowMs = table.now.logTimeMs();
+        long highest = highestFloor(table, retention);
+        raiseFloor(table, table.head().getSnapshotId() - retention.getMaxSnapshots() + 1);
+        raiseFloor(
+                table,
+                History.newestMatching(
+                        table,
+                        table.head().getFloor() + 1,
+                        highest,
+                        successor -> successor.getTimeMs() + retention.getMaxAgeMs() <= nowMs));
+        if (table.head().getFloor() < highest) {
+            long replacedAtMs = History.row(table, table.head().getFloor() + 1).getTimeMs();
+            tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
+        }
+    }
+
+    /** Deletes expired snapshots' rows, each with its request keys once those have lasted long enough. */
+    static void purge(TableEdit table, StepBudget budget) {
+        long floor = table.head().getFloor();
+        if (Math.max(1, table.row.getPurgedBelow()) >= floor) {
+            return;
+        }
+        byte[] from =
+                table.key(RowKind.SNAPSHOT).addLong(table.row.getPurgedBelow()).bytes();
+        try (Rows.Cursor cursor =
+                table.scan(from, table.key(RowKind.SNAPSHOT).addLong(floor).bytes())) {
+            for (; cursor.valid() && !budget.isSpent(); cursor.next()) {
+                SnapshotRow snapshot = Messages.parse(SnapshotRow.parser(), cursor.value());
+                if (snapshot.getRequestKeysCount() > 0
+                        && snapshot.getTimeMs() + RequestKeys.keptMs(table) > table.now.logTimeMs()) {
+                    tidyInBatch(table, snapshot.getTimeMs(), RequestKeys.keptMs(table));
+                    return;
+                }
+                long snapshotId = snapshot.getSnapshot().getId();
+                snapshot.getRequestKeysList().forEach(key -> RequestKeys.forget(table, key));
+                table.delete(table.key(RowKind.SNAPSHOT).addLong(snapshotId));
+                table.row.setPurgedBelow(snapshotId + 1);
+                budget.spend(Math.max(1, snapshot.getRequestKeysCount()));
+            }
+        }
+    }
+
+    private static void tidyInBatch(TableEdit table, long sinceMs, long periodMs) {
+        table.tidyBy(Math.max(sinceMs + periodMs, table.now.logTimeMs() + periodMs / BATCHES));
+    }
+
+    private static long highestFloor(TableView table, Retention retention) {
+        return table.head().getSnapshotId() - retention.getMinSnapshots() + 1;
+    }
+
+    /** The table's own maximum beats its tenant's minimum; at one level, the minimum wins. */
+    private static Retention retention(TableView table) {
+        RetentionOrBuilder own = table.row.getRetentionOrBuilder();
+        Retention tenant = table.tenant.getRetention();
+        long max = firstSet(own.getMaxSnapshots(), tenant.getMaxSnapshots(), DEFAULT_MAX_SNAPSHOTS);
+        long inheritedMin =
+                own.getMaxSnapshots() == 0 ? tenant.getMinSnapshots() : Math.min(max, tenant.getMinSnapshots());
+        long min = firstSet(own.getMinSnapshots(), inheritedMin, 1);
+        return Retention.newBuilder()
+                .setMaxAgeMs(firstSet(own.getMaxAgeMs(), tenant.getMaxAgeMs(), DEFAULT_MAX_AGE_MS))
+                .setMinSnapshots(min)
+                .setMaxSnapshots(Math.max(min, max))
+                .build();
+    }
+
+    private static long firstSet(long own, long inherited, long fallback) {
+        if (own != 0) {
+            return own;
+        }
+        return inherited != 0 ? inherited : fallback;
+    }
+}

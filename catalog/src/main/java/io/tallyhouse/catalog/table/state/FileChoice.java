@@ -1,0 +1,12 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.model.catalog.FileEntry;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a snapshot's files a listing wants. */
+interface FileChoice {
+    /** Null if the partition may hold wanted files; otherwise a later entry key to go on from. */
+    byte @Nullable [] skip(byte[] partitionPrefix);
+
+    boolean wants(FileEntry file);
+}

@@ -1,0 +1,112 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.TableLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a snapshot's files a page at a time. A page token is the snapshot id and the next entry key. */
+final class FileListing {
+    private record LayoutVersion(TableId table, long version) {}
+
+    private static final long LAYOUT_CACHE_BYTES = 8 << 20;
+
+    /** Only queries use it, so it cannot make replicas differ. */
+    private final Cache<LayoutVersion, TableLayout> layouts = Caffeine.newBuilder()
+            .maximumWeight(LAYOUT_CACHE_BYTES)
+            .<LayoutVersion, TableLayout>weigher((version, layout) -> layout.estimatedBytes())
+            .build();
+
+    FilePage files(TableView table, FileScan scan, boolean pinnedWillDo) {
+        byte[] token = scan.getPageToken().toByteArray();
+        long snapshotId = snapshotOf(table, scan, token);
+        History.require(table, snapshotId, pinnedWillDo);
+        List<FileChoice> choices = new ArrayList<>();
+        if (scan.hasPartition()) {
+            choices.add(new OnePartition(scan.getPartition()));
+        }
+        if (!scan.getFilterJson().isEmpty()) {
+            choices.add(new RowFilter(table.id, layout(table), scan.getFilterJson()));
+        }
+        try (EntryCursor cursor =
+                new EntryCursor(table, snapshotId, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
+            return fill(cursor, snapshotId, scan, choices);
+        }
+    }
+
+    private static FilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
+        PageBudget budget = new PageBudget(scan.getLimit());
+        FilePage.Builder page = FilePage.newBuilder().setSnapshotId(snapshotId);
+        byte[] wantedPartition = null;
+        byte[] entryKey = cursor.entryKey();
+        for (; entryKey != null && budget.hasRoom(); entryKey = cursor.entryKey()) {
+            byte[] partition = EntryKeys.partitionPrefix(entryKey);
+            byte[] skipTo = Arrays.equals(partition, wantedPartition) ? null : skip(choices, partition);
+            long added = EntryKeys.addedSnapshot(entryKey);
+            if (skipTo == null && added > snapshotId) {
+                skipTo = Key.after(partition);
+            } else if (skipTo == null
+                    && added <= scan.getDataAddedAfter()
+                    && EntryKeys.group(partition) == EntryKeys.DATA) {
+                skipTo = new Key()
+                        .add(partition)
+                        .addLong(scan.getDataAddedAfter())
+                        .end();
+            }
+            if (skipTo != null) {
+                budget.skip();
+                cursor.seek(skipTo);
+                continue;
+            }
+            wantedPartition = partition;
+            FileEntry file = cursor.entry();
+            boolean inSnapshot = file.getRemovedSnapshot() == 0 || file.getRemovedSnapshot() > snapshotId;
+            if (inSnapshot && choices.stream().allMatch(choice -> choice.wants(file))) {
+                page.addFiles(budget.take(file));
+            } else {
+                budget.skip();
+            }
+            cursor.next();
+        }
+        if (entryKey != null) {
+            page.setNextPageToken(ByteString.copyFrom(
+                    new Key().addLong(snapshotId).add(entryKey).bytes()));
+        }
+        return page.build();
+    }
+
+    private static byte @Nullable [] skip(List<FileChoice> choices, byte[] partition) {
+        for (FileChoice choice : choices) {
+            byte[] skipTo = choice.skip(partition);
+            if (skipTo != null) {
+                return skipTo;
+            }
+        }
+        return null;
+    }
+
+    private static long snapshotOf(TableView table, FileScan scan, byte[] token) {
+        if (token.length == 0) {
+            return scan.hasSnapshotId() ? scan.getSnapshotId() : table.head().getSnapshotId();
+        }
+        if (token.length <= Long.BYTES || (scan.hasSnapshotId() && scan.getSnapshotId() != Key.longAt(token, 0))) {
+            throw Failure.INVALID.because("the page token is not from this listing");
+        }
+        return Key.longAt(token, 0);
+    }
+
+    private TableLayout layout(TableView table) {
+        return layouts.get(
+                new LayoutVersion(table.id, table.head().getDefinitionVersion()),
+                version -> TableLayout.parse(table.definition(), DefinitionVersions.layoutParts(table)));
+    }
+}

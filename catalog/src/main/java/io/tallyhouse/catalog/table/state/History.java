@@ -1,0 +1,106 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.HeldRow;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.HeadOrBuilder;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.replication.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** Finds snapshots, and says which of them may still be read. */
+final class History {
+    private History() {}
+
+    static boolean isRetained(TableView table, long snapshotId) {
+        return !table.isDropped()
+                && snapshotId >= table.head().getFloor()
+                && snapshotId <= table.head().getSnapshotId();
+    }
+
+    static boolean isReadable(TableView table, long snapshotId) {
+        return isRetained(table, snapshotId) || HeldSnapshots.find(table, snapshotId) != null;
+    }
+
+    /** A pin keeps its snapshot for its owner, but does not let others find it: that takes retention or a tag. */
+    static boolean isListed(TableView table, long snapshotId) {
+        if (isRetained(table, snapshotId)) {
+            return true;
+        }
+        HeldRow held = HeldSnapshots.find(table, snapshotId);
+        return held != null && held.getTags() > 0 && !table.isDropped();
+    }
+
+    static void require(TableView table, long snapshotId, boolean pinnedWillDo) {
+        if (snapshotId < 0 || snapshotId > table.head().getSnapshotId()) {
+            throw Failure.NOT_FOUND.because("the table has no snapshot " + snapshotId);
+        }
+        if (!(pinnedWillDo ? isReadable(table, snapshotId) : isListed(table, snapshotId))) {
+            throw Failure.EXPIRED.because("snapshot " + snapshotId + " has expired");
+        }
+    }
+
+    /** A snapshot that is known to be readable. Snapshot 0, the empty table, has no row. */
+    static Snapshot snapshot(TableView table, long snapshotId) {
+        if (snapshotId == 0) {
+            return Snapshot.newBuilder().setSchemaId(table.head().getSchemaId()).build();
+        }
+        return isRetained(table, snapshotId)
+                ? row(table, snapshotId).getSnapshot()
+                : Objects.requireNonNull(HeldSnapshots.find(table, snapshotId)).getSnapshot();
+    }
+
+    static SnapshotRow row(TableView table, long snapshotId) {
+        return table.require(table.key(RowKind.SNAPSHOT).addLong(snapshotId), SnapshotRow.parser());
+    }
+
+    /** The newest snapshot in {@code [low, high]} that passes, or {@code low - 1}. Those that pass must come first. */
+    static long newestMatching(TableView table, long low, long high, Predicate<SnapshotRow> test) {
+        long passes = low - 1;
+        long fails = high + 1;
+        while (fails - passes > 1) {
+            long middle = (passes + fails) >>> 1;
+            if (test.test(row(table, middle))) {
+                passes = middle;
+            } else {
+                fails = middle;
+            }
+        }
+        return passes;
+    }
+
+    static Snapshot at(TableView table, long wallTimeMs) {
+        table.requireNotDropped();
+        long snapshotId = newestMatching(
+                table,
+                Math.max(1, table.head().getFloor()),
+                table.head().getSnapshotId(),
+                row -> row.getSnapshot().getTimestampMs() <= wallTimeMs);
+        if (snapshotId < table.head().getFloor()) {
+            throw Failure.EXPIRED.because("the snapshot that was current at that time has expired");
+        }
+        return snapshot(table, snapshotId);
+    }
+
+    static List<Snapshot> page(TableView table, long afterId, int limit) {
+        HeadOrBuilder head = table.head();
+        if (table.isDropped() || afterId >= head.getSnapshotId()) {
+            return List.of();
+        }
+        List<Snapshot> snapshots = new ArrayList<>();
+        PageBudget budget = new PageBudget(limit);
+        byte[] from = table.key(RowKind.SNAPSHOT)
+                .addLong(Math.max(afterId + 1, head.getFloor()))
+                .bytes();
+        try (Rows.Cursor cursor = table.scan(from, table.key(RowKind.SNAPSHOT).end())) {
+            for (; cursor.valid() && budget.hasRoom(); cursor.next()) {
+                snapshots.add(budget.take(
+                        Messages.parse(SnapshotRow.parser(), cursor.value()).getSnapshot()));
+            }
+        }
+        return snapshots;
+    }
+}

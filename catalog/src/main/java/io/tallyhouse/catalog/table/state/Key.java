@@ -1,0 +1,92 @@
+package io.tallyhouse.catalog.table.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Builds a row's key, or a part of one. */
+final class Key {
+    /** The tenant id, the serial and the kind. */
+    static final int TABLE_PREFIX_BYTES = Integer.BYTES + Long.BYTES + 1;
+
+    private byte[] bytes = new byte[48];
+    private int length;
+
+    static Key ofTable(int tenant, long serial) {
+        return new Key().addInt(tenant).addLong(serial);
+    }
+
+    /** The first key above all that start with {@code prefix}, which must have a byte below 0xFF. */
+    static byte[] after(byte[] prefix) {
+        int last = prefix.length - 1;
+        while (prefix[last] == (byte) 0xFF) {
+            last--;
+        }
+        byte[] next = Arrays.copyOf(prefix, last + 1);
+        next[last]++;
+        return next;
+    }
+
+    static long longAt(byte[] key, int offset) {
+        return ByteBuffer.wrap(key).getLong(offset);
+    }
+
+    static int intAt(byte[] key, int offset) {
+        return ByteBuffer.wrap(key).getInt(offset);
+    }
+
+    static byte[] tail(byte[] key, int offset) {
+        return Arrays.copyOfRange(key, offset, key.length);
+    }
+
+    static String textAt(byte[] key, int offset) {
+        return new String(key, offset, key.length - offset, UTF_8);
+    }
+
+    Key addByte(int value) {
+        reserve(1);
+        bytes[length++] = (byte) value;
+        return this;
+    }
+
+    Key addInt(int value) {
+        reserve(Integer.BYTES);
+        ByteBuffer.wrap(bytes).putInt(length, value);
+        length += Integer.BYTES;
+        return this;
+    }
+
+    Key addLong(long value) {
+        reserve(Long.BYTES);
+        ByteBuffer.wrap(bytes).putLong(length, value);
+        length += Long.BYTES;
+        return this;
+    }
+
+    Key add(byte[] more) {
+        reserve(more.length);
+        System.arraycopy(more, 0, bytes, length, more.length);
+        length += more.length;
+        return this;
+    }
+
+    Key add(String text) {
+        return add(text.getBytes(UTF_8));
+    }
+
+    byte[] bytes() {
+        return Arrays.copyOf(bytes, length);
+    }
+
+    /** The end of the range of keys that start with this one. */
+    byte[] end() {
+        return after(bytes());
+    }
+
+    private void reserve(int more) {
+        if (length + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, length + more + Long.BYTES);
+        }
+    }
+}

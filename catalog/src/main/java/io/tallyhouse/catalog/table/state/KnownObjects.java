@@ -1,0 +1,103 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.table.proto.ObjectWrite;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The table's record of each object, from the checks that admit it until it is doomed, deleted and forgotten. */
+final class KnownObjects {
+    private KnownObjects() {}
+
+    /** Refuses an object that was seen in the store but that the collector may have taken since. */
+    static void requireStillStored(TableView table, String path, long writtenWallMs, long checkedAtIndex) {
+        if (writtenWallMs < table.row.getFenceWallMs()) {
+            throw Failure.INVALID.because(
+                    "file '%s' was uploaded too long ago to be committed; upload it again under a new name"
+                            .formatted(path));
+        }
+        // A forgotten object kept its write time, so a newer upload cannot be one. That spares nearly every recheck.
+        if (checkedAtIndex < table.row.getForgotAtIndex() && writtenWallMs <= table.row.getForgotWrittenWallMs()) {
+            throw TryAgain.afterRecheck(table.now.index());
+        }
+    }
+
+    static void put(TableEdit table, String path, PathRow.Builder object) {
+        table.put(table.key(RowKind.PATH).add(path), object.build());
+    }
+
+    static void doom(TableEdit table, String path, PathRow object) {
+        put(table, path, object.toBuilder().setEntries(0).setDoomed(true));
+        table.put(table.key(RowKind.DOOMED).add(path), Longs.toByteArray(object.getWriteId()));
+        table.row.setDoomedObjects(table.row.getDoomedObjects() + 1);
+        if (table.row.getCollectDueMs() == 0) {
+            table.row.setCollectDueMs(DueQueues.sooner(0, table.now.logTimeMs()));
+        }
+    }
+
+    /** The next objects to delete. The scan starts after the last forgotten path, so as not to cross old deletes. */
+    static List<ObjectWrite> doomed(TableView table, int limit) {
+        Key all = table.key(RowKind.DOOMED);
+        byte[] resume =
+                table.key(RowKind.DOOMED).add(table.row.getLastForgottenPath()).bytes();
+        List<Row> rows = table.take(resume, all.end(), PageBudget.cap(limit));
+        if (rows.size() < Math.min(PageBudget.cap(limit), table.row.getDoomedObjects())) {
+            rows.addAll(table.take(all.bytes(), resume, PageBudget.cap(limit) - rows.size()));
+        }
+        return rows.stream()
+                .map(row -> describe(row, Longs.fromByteArray(row.value()), true))
+                .toList();
+    }
+
+    static void forget(TableEdit table, List<ObjectWrite> deleted) {
+        TableRow.Builder row = table.row;
+        for (ObjectWrite each : deleted) {
+            PathRow object = table.path(each.getPath());
+            // A late message must not take the row of a newer upload to the same path.
+            if (object != null && object.getDoomed() && object.getWriteId() == each.getWriteId()) {
+                table.delete(table.key(RowKind.PATH).add(each.getPath()));
+                table.delete(table.key(RowKind.DOOMED).add(each.getPath()));
+                row.setDoomedObjects(row.getDoomedObjects() - 1)
+                        .setLastForgottenPath(each.getPath())
+                        .setForgotAtIndex(table.now.index())
+                        .setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), object.getWrittenWallMs()));
+            }
+        }
+        if (row.getDoomedObjects() > 0) {
+            row.setCollectDueMs(DueQueues.sooner(0, table.now.logTimeMs()));
+        } else {
+            row.clearCollectDueMs().clearLastForgottenPath();
+            if (table.isDropped()) {
+                table.tidySoon();
+            }
+        }
+    }
+
+    static List<ObjectWrite> page(TableView table, String afterPath, int limit) {
+        byte[] from = table.key(RowKind.PATH).add(afterPath).addByte(0).bytes();
+        List<ObjectWrite> objects = new ArrayList<>();
+        for (Row row : table.take(from, table.key(RowKind.PATH).end(), PageBudget.cap(limit))) {
+            PathRow object = Messages.parse(PathRow.parser(), row.value());
+            objects.add(describe(row, object.getWriteId(), object.getDoomed()));
+        }
+        return objects;
+    }
+
+    static List<ObjectWrite> unknownAmong(TableView table, List<String> paths) {
+        return paths.stream()
+                .filter(path -> table.path(path) == null)
+                .map(path -> ObjectWrite.newBuilder().setPath(path).build())
+                .toList();
+    }
+
+    private static ObjectWrite describe(Row row, long writeId, boolean doomed) {
+        return ObjectWrite.newBuilder()
+                .setPath(Key.textAt(row.key(), Key.TABLE_PREFIX_BYTES))
+                .setWriteId(writeId)
+                .setDoomed(doomed)
+                .build();
+    }
+}

@@ -1,0 +1,148 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.table.proto.HoldRequest;
+import io.tallyhouse.catalog.table.proto.PinRow;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Pin;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pins, and the holds that are taken for Iceberg engines. Both end by log time. */
+final class Leases {
+    /** A hold is extended once in this fraction of its length: hourly, by default. */
+    private static final int HOLD_EXTENSIONS = 25;
+
+    private Leases() {}
+
+    static Pin take(TableEdit table, TableCommand.TakePin request) {
+        table.requireNotDropped();
+        long snapshotId =
+                request.hasSnapshotId() ? request.getSnapshotId() : table.head().getSnapshotId();
+        History.require(table, snapshotId, false);
+        long number = table.row.getLastPinNumber() + 1;
+        table.row.setLastPinNumber(number);
+        return describe(table, number, start(table, number, snapshotId, request.getLeaseMs(), request.getLifeMs()));
+    }
+
+    static Pin renew(TableEdit table, TableCommand.RenewPin request) {
+        PinRow pin = requireCurrent(table, request.getNumber());
+        return describe(table, request.getNumber(), extend(table, request.getNumber(), pin, request.getLeaseMs()));
+    }
+
+    static Pin find(TableView table, long number) {
+        return describe(table, number, requireCurrent(table, number));
+    }
+
+    static void release(TableEdit table, long number) {
+        PinRow pin = stored(table, number);
+        if (pin != null) {
+            table.delete(key(table, number));
+            Timers.cancel(table, pin.getLeaseEndMs(), Timers.Action.END_PIN, subject(number));
+            HeldSnapshots.adjust(table, pin.getSnapshotId(), -1, 0);
+        }
+    }
+
+    /** Ends up to {@code limit} pins and holds, and says how many. */
+    static int releaseAll(TableEdit table, int limit) {
+        List<Row> pins = table.take(table.key(RowKind.PIN), limit);
+        pins.forEach(pin -> release(table, pin.number()));
+        return pins.size();
+    }
+
+    /** Whether {@link #hold} would change nothing. It refuses what {@code hold} refuses. */
+    static boolean isHeld(TableView table, HoldRequest request) {
+        long snapshotId = snapshotOf(table, request);
+        History.require(table, snapshotId, true);
+        if (!History.isListed(table, snapshotId)) {
+            // An expired snapshot stays only for those who already had it, so reading it must not prolong it.
+            return true;
+        }
+        table.requireNotDropped();
+        PinRow hold = stored(table, holdNumber(snapshotId));
+        return hold != null && hold.getLeaseEndMs() >= table.now.logTimeMs() + withMargin(table.policy.getHoldMs(), 1);
+    }
+
+    static void hold(TableEdit table, HoldRequest request) {
+        if (isHeld(table, request)) {
+            return;
+        }
+        long snapshotId = snapshotOf(table, request);
+        long leaseMs = withMargin(table.policy.getHoldMs(), 2);
+        PinRow hold = stored(table, holdNumber(snapshotId));
+        if (hold == null) {
+            start(table, holdNumber(snapshotId), snapshotId, leaseMs, Long.MAX_VALUE - table.now.logTimeMs());
+        } else {
+            extend(table, holdNumber(snapshotId), hold, leaseMs);
+        }
+        Sweeps.allowWritesUntil(table, table.now.logTimeMs() + leaseMs);
+    }
+
+    private static long withMargin(long holdMs, int margins) {
+        return holdMs + margins * holdMs / HOLD_EXTENSIONS;
+    }
+
+    private static long snapshotOf(TableView table, HoldRequest request) {
+        return request.hasSnapshotId() ? request.getSnapshotId() : table.head().getSnapshotId();
+    }
+
+    /** Negative, so that no tenant's pin has it. */
+    private static long holdNumber(long snapshotId) {
+        return ~snapshotId;
+    }
+
+    private static PinRow start(TableEdit table, long number, long snapshotId, long leaseMs, long lifeMs) {
+        HeldSnapshots.adjust(table, snapshotId, 1, 0);
+        PinRow pin = PinRow.newBuilder()
+                .setSnapshotId(snapshotId)
+                .setLifeEndMs(table.now.logTimeMs() + lifeMs)
+                .build();
+        return extend(table, number, pin, leaseMs);
+    }
+
+    private static PinRow extend(TableEdit table, long number, PinRow pin, long leaseMs) {
+        long endMs = Math.max(pin.getLeaseEndMs(), Math.min(table.now.logTimeMs() + leaseMs, pin.getLifeEndMs()));
+        if (pin.getLeaseEndMs() != 0) {
+            Timers.cancel(table, pin.getLeaseEndMs(), Timers.Action.END_PIN, subject(number));
+        }
+        Timers.set(table, endMs, Timers.Action.END_PIN, subject(number));
+        PinRow extended = pin.toBuilder()
+                .setLeaseEndMs(endMs)
+                .setLeaseEndWallMs(table.now.wallTimeMs() + endMs - table.now.logTimeMs())
+                .build();
+        table.put(key(table, number), extended);
+        return extended;
+    }
+
+    private static PinRow requireCurrent(TableView table, long number) {
+        if (number < 1 || number > table.row.getLastPinNumber()) {
+            throw Failure.NOT_FOUND.because("there is no such pin");
+        }
+        PinRow pin = stored(table, number);
+        if (pin == null || pin.getLeaseEndMs() < table.now.logTimeMs() || table.tenant.getDeleted()) {
+            throw Failure.EXPIRED.because("the pin has ended");
+        }
+        return pin;
+    }
+
+    private static Pin describe(TableView table, long number, PinRow pin) {
+        return Pin.newBuilder()
+                .setNumber(number)
+                .setSnapshot(History.snapshot(table, pin.getSnapshotId()))
+                .setExpiresAtMs(pin.getLeaseEndWallMs())
+                .build();
+    }
+
+    private static @Nullable PinRow stored(TableView table, long number) {
+        return table.find(key(table, number), PinRow.parser());
+    }
+
+    private static byte[] subject(long number) {
+        return Longs.toByteArray(number);
+    }
+
+    private static Key key(TableView table, long number) {
+        return table.key(RowKind.PIN).addLong(number);
+    }
+}

@@ -1,0 +1,77 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableState;
+
+/** The moments at which a table is created, renamed and dropped. */
+final class Names {
+    private Names() {}
+
+    static void create(TableEdit table, TableCommand.Create create) {
+        requireInTime(table, create.getDeadlineMs());
+        if (table.row.hasHead()) {
+            throw Failure.CONFLICT.because("a table with this id was already created");
+        }
+        table.requireNotDropped();
+        table.editHead().setIsView(create.getView()).setUpdatedAtMs(table.now.wallTimeMs());
+        table.row.setNameDeadlineMs(create.getDeadlineMs());
+        DefinitionVersions.write(table, create.getDefinition(), create.getOptions());
+        if (create.hasName()) {
+            name(table, create.getName());
+        } else {
+            table.editHead().setState(TableState.STAGED);
+            long endMs = table.now.logTimeMs() + Math.max(table.policy.getHoldMs(), table.policy.getKeyLifetimeMs());
+            Timers.set(table, endMs, Timers.Action.DROP_IF_UNNAMED, TableEdit.NO_VALUE);
+        }
+    }
+
+    static void renameOrDrop(TableEdit table, TableCommand.Rename rename) {
+        requireInTime(table, rename.getDeadlineMs());
+        table.requireNoLanding();
+        if (table.head().getNameVersion() != rename.getNameVersion()) {
+            throw Failure.CONFLICT.because("the table was renamed or dropped meanwhile");
+        }
+        table.requireNotDropped();
+        table.row.setNameDeadlineMs(Math.max(table.row.getNameDeadlineMs(), rename.getDeadlineMs()));
+        if (rename.hasTo()) {
+            name(table, rename.getTo());
+        } else {
+            drop(table);
+        }
+    }
+
+    static void dropIfUnnamed(TableEdit table) {
+        if (table.head().getState() == TableState.STAGED) {
+            drop(table);
+        }
+    }
+
+    /** One tombstone, whatever the table holds. */
+    static void drop(TableEdit table) {
+        if (!table.isDropped()) {
+            table.editHead()
+                    .setState(TableState.DROPPED)
+                    .clearName()
+                    .setNameVersion(table.head().getNameVersion() + 1);
+            table.row.getTombstoneBuilder().setDroppedAtMs(table.now.logTimeMs());
+            Chores.planCompaction(table);
+            table.tidySoon();
+        }
+    }
+
+    private static void name(TableEdit table, TableName name) {
+        table.editHead()
+                .setState(TableState.LIVE)
+                .setName(name)
+                .setNameVersion(table.head().getNameVersion() + 1);
+        Chores.planCompaction(table);
+    }
+
+    private static void requireInTime(TableView table, long deadlineMs) {
+        if (table.now.logTimeMs() > deadlineMs) {
+            throw Failure.CONFLICT.because("the change of name missed its deadline");
+        }
+    }
+}

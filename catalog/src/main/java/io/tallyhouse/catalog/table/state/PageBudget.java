@@ -1,0 +1,38 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.MessageLite;
+
+/** Bounds what one page of a listing returns, and how many rows it may look at on the way. */
+final class PageBudget {
+    static final int MAX_ITEMS = 10_000;
+
+    private static final int MAX_BYTES = 4 << 20;
+    private static final int MAX_SKIPS = 50_000;
+
+    private int items;
+    private int bytes = MAX_BYTES;
+    private int skips = MAX_SKIPS;
+
+    /** A limit of zero asks for the largest page. */
+    PageBudget(int limit) {
+        this.items = cap(limit);
+    }
+
+    static int cap(int limit) {
+        return limit <= 0 ? MAX_ITEMS : Math.min(limit, MAX_ITEMS);
+    }
+
+    boolean hasRoom() {
+        return items > 0 && bytes > 0 && skips > 0;
+    }
+
+    <T extends MessageLite> T take(T item) {
+        items--;
+        bytes -= item.getSerializedSize();
+        return item;
+    }
+
+    void skip() {
+        skips--;
+    }
+}

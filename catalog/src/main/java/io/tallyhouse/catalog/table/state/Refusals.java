@@ -1,0 +1,26 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.Refusal;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+
+/** Carries a {@link RequestException} through a reply. */
+public final class Refusals {
+    private Refusals() {}
+
+    static Refusal of(RequestException refused) {
+        return Refusal.newBuilder()
+                .setFailure(refused.failure().name())
+                .setMessage(refused.getMessage())
+                .build();
+    }
+
+    public static TableReply unlessRefused(TableReply reply) {
+        if (reply.hasRefusal()) {
+            throw Failure.valueOf(reply.getRefusal().getFailure())
+                    .because(reply.getRefusal().getMessage());
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,76 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.RequestKeyRow;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.RequestKey;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers each keyed request's answer, so that a resend gets it again and changes nothing. */
+final class RequestKeys {
+    private static final Pattern UUID_V7 =
+            Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
+
+    private RequestKeys() {}
+
+    /** Longer than promised, so that a forgotten key looks too old even from a client whose clock runs ahead. */
+    static long keptMs(TableView table) {
+        return table.policy.getKeyLifetimeMs() + table.policy.getKeyLifetimeMs() / 10;
+    }
+
+    /** Null if the request is new. A key that is too old to tell, or was used for another request, is refused. */
+    static @Nullable CommitResult firstAnswer(TableView table, List<RequestKey> keys) {
+        CommitResult.Builder answer = CommitResult.newBuilder();
+        for (RequestKey key : keys) {
+            RequestKeyRow known = table.find(key(table, key.getKey()), RequestKeyRow.parser());
+            if (known != null && known.getFingerprint() != key.getFingerprint()) {
+                throw Failure.INVALID.because(
+                        "key '%s' was already used for a different request".formatted(key.getKey()));
+            } else if (known != null) {
+                answer.setSnapshotId(known.getSnapshotId()).putKnownKeys(key.getKey(), known.getSnapshotId());
+            }
+        }
+        if (answer.getKnownKeysCount() > 0) {
+            return answer.build();
+        }
+        keys.forEach(key -> requireRecent(table, key.getKey()));
+        return null;
+    }
+
+    /** A key goes with the snapshot row that lists it; one that made no snapshot needs a timer. */
+    static void remember(TableEdit table, List<RequestKey> keys, boolean listedInSnapshot) {
+        for (RequestKey key : keys) {
+            Key row = key(table, key.getKey());
+            table.put(
+                    row,
+                    RequestKeyRow.newBuilder()
+                            .setFingerprint(key.getFingerprint())
+                            .setSnapshotId(table.head().getSnapshotId())
+                            .build());
+            if (!listedInSnapshot) {
+                Timers.deleteRowAt(table, table.now.logTimeMs() + keptMs(table), row);
+            }
+        }
+    }
+
+    static void forget(TableEdit table, String key) {
+        table.delete(key(table, key));
+    }
+
+    private static void requireRecent(TableView table, String key) {
+        Matcher uuid = UUID_V7.matcher(key);
+        if (uuid.matches()
+                && Long.parseLong(uuid.group(1) + uuid.group(2), 16)
+                        < table.now.wallTimeMs() - table.policy.getKeyLifetimeMs()) {
+            throw Failure.EXPIRED.because(
+                    "key '%s' is too old to tell whether its request was applied; check the table".formatted(key));
+        }
+    }
+
+    private static Key key(TableView table, String key) {
+        return table.key(RowKind.REQUEST_KEY).add(key);
+    }
+}

@@ -1,0 +1,90 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.TableLayout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.Projections;
+import org.jspecify.annotations.Nullable;
+
+/** The files that may hold rows matching an expression, judged by partition and then by column bounds. */
+final class RowFilter implements FileChoice {
+    private record SpecFilter(PartitionSpec spec, Evaluator evaluator, LeadingRange range) {}
+
+    private final TableId table;
+    private final TableLayout layout;
+    private final Expression filter;
+    private final InclusiveMetricsEvaluator bounds;
+    private final Set<Integer> fieldIds;
+    private final Map<Integer, SpecFilter> specs = new HashMap<>();
+
+    RowFilter(TableId table, TableLayout layout, String filterJson) {
+        this.table = table;
+        this.layout = layout;
+        try {
+            this.filter = Expressions.rewriteNot(ExpressionParser.fromJson(filterJson, layout.schema()));
+            this.bounds = new InclusiveMetricsEvaluator(layout.schema(), filter, true);
+            this.fieldIds = Binder.boundReferences(layout.schema().asStruct(), List.of(filter), true);
+        } catch (RuntimeException problem) {
+            // Iceberg reports bad expressions with half a dozen exception types.
+            throw Failure.INVALID.because("the filter is not valid: " + problem.getMessage(), problem);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] skip(byte[] partitionPrefix) {
+        if (!EntryKeys.isPartitioned(partitionPrefix)) {
+            return null;
+        }
+        int specId = EntryKeys.specId(partitionPrefix);
+        SpecFilter spec = specs.computeIfAbsent(specId, this::project);
+        ByteString values = EntryKeys.partitionValues(partitionPrefix);
+        Key specPrefix = EntryKeys.spec(EntryKeys.group(partitionPrefix), specId);
+        if (spec.range().startsAfter(values)) {
+            return specPrefix.add(spec.range().from().toByteArray()).bytes();
+        }
+        if (spec.range().endsBefore(values)) {
+            return specPrefix.end();
+        }
+        return spec.evaluator().eval(Partitions.decode(spec.spec(), values)) ? null : Key.after(partitionPrefix);
+    }
+
+    /** A delete file's bounds do not describe the rows that it deletes, so only its partition can rule it out. */
+    @Override
+    public boolean wants(FileEntry file) {
+        if (file.getKind() != FileKind.DATA) {
+            return true;
+        }
+        FileEntry.Builder slim = file.toBuilder().clearColumns();
+        file.getColumnsList().stream()
+                .filter(column -> fieldIds.contains(column.getFieldId()))
+                .forEach(slim::addColumns);
+        return bounds.eval(FileEntries.toDataFile(table, layout, slim.build()));
+    }
+
+    private SpecFilter project(int specId) {
+        PartitionSpec spec = layout.spec(specId);
+        Expression projected = Projections.inclusive(spec, true).project(filter);
+        return new SpecFilter(
+                spec,
+                new Evaluator(spec.partitionType(), projected, true),
+                LeadingRange.of(
+                        Binder.bind(spec.partitionType(), projected, true),
+                        spec.fields().getFirst().fieldId()));
+    }
+}

@@ -1,0 +1,128 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.Queue;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.WritableRows;
+import java.util.function.Consumer;
+
+/** Hands each command to the class that knows its rules. */
+final class TableCommands {
+    private final TableCommand command;
+    private final LogPosition now;
+    private final WritableRows rows;
+
+    TableCommands(TableCommand command, LogPosition now, WritableRows rows) {
+        this.command = command;
+        this.now = now;
+        this.rows = rows;
+    }
+
+    TableReply.Builder apply() {
+        return switch (command.getCommandCase()) {
+            case CHANGE_TENANT -> Tenants.change(command, now, rows);
+            case CLAIM -> claim(command.getClaim());
+            case TIDY -> tidy(command.getTidy());
+            case SETTLE_NAME -> TableQueries.naming(command.getTarget(), now, rows);
+            default -> applyToTable(command.getTarget());
+        };
+    }
+
+    private TableReply.Builder applyToTable(Target target) {
+        TableRow stored = TableView.stored(target, rows);
+        if (!TableView.exists(stored) && !command.hasCreate()) {
+            throw TableView.noSuchTable(target);
+        }
+        TableEdit table = edit(target, stored == null ? TableRow.getDefaultInstance() : stored);
+        TableReply.Builder reply = command.hasLand() ? land(table, command.getLand()) : change(table);
+        table.save();
+        return reply;
+    }
+
+    private TableReply.Builder land(TableEdit table, TableCommand.Land land) {
+        // The key comes before every refusal: since the first answer, the table may have been renamed or dropped.
+        CommitResult first =
+                RequestKeys.firstAnswer(table, land.getHeader().getCommit().getKeysList());
+        if (first != null) {
+            return TableReply.newBuilder().setResult(first);
+        }
+        table.requireNoLanding();
+        table.requireReachable(command.getTarget());
+        if (land.getStage() != 0) {
+            return Stages.begin(table, land);
+        }
+        Landing landing = Landing.begin(table, land.getHeader());
+        landing.check(land.getChanges());
+        landing.checkSums();
+        landing.write(land.getChanges());
+        return TableReply.newBuilder().setResult(landing.publish());
+    }
+
+    private TableReply.Builder change(TableEdit table) {
+        table.requireReachable(command.getTarget());
+        TableReply.Builder reply = TableReply.newBuilder();
+        switch (command.getCommandCase()) {
+            case STAGE_PART -> Stages.addPart(table, command.getStagePart());
+            case ADVANCE_STAGE -> reply = Stages.advance(table, command.getAdvanceStage());
+            case CREATE -> Names.create(table, command.getCreate());
+            case RENAME -> Names.renameOrDrop(table, command.getRename());
+            case TAKE_PIN -> reply.setPin(Leases.take(table, command.getTakePin()));
+            case RENEW_PIN -> reply.setPin(Leases.renew(table, command.getRenewPin()));
+            case RELEASE_PIN -> Leases.release(table, command.getReleasePin());
+            case HOLD -> {
+                Leases.hold(table, command.getHold());
+                reply.setDescription(TableQueries.describe(table));
+            }
+            case ALLOW_WRITES_MS -> {
+                Sweeps.allowWrites(table, command.getAllowWritesMs());
+                reply.setHead(table.row.getHead());
+            }
+            case RECORD_RENDERING -> reply.setRendering(Renderings.record(table, command.getRecordRendering()));
+            case FORGET -> KnownObjects.forget(table, command.getForget().getObjectsList());
+            case RAISE_FENCE -> reply.setFence(Sweeps.raiseFence(table));
+            case FINISH_SWEEP -> Sweeps.finish(table, command.getFinishSweep());
+            case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());
+            // Skipping a command from a newer release would fork this replica from the others.
+            default -> throw new IllegalStateException("unknown table command " + command.getCommandCase());
+        }
+        return reply;
+    }
+
+    private TableReply.Builder claim(TableCommand.Claim claim) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        for (Target target : claim.getTablesList()) {
+            ifDue(target, claim.getQueue(), table -> {
+                Chores.claim(table, claim.getQueue(), claim.getLeaseMs());
+                reply.addTables(target);
+            });
+        }
+        return reply;
+    }
+
+    private TableReply.Builder tidy(TableCommand.Tidy tidy) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        StepBudget budget = new StepBudget();
+        for (int next = 0; next < tidy.getTablesCount() && !budget.isSpent(); next++) {
+            ifDue(tidy.getTables(next), Queue.TIDY, table -> Tidying.step(table, budget));
+            reply.addTables(tidy.getTables(next));
+        }
+        return reply;
+    }
+
+    private void ifDue(Target target, Queue queue, Consumer<TableEdit> work) {
+        TableRow stored = TableView.stored(target, rows);
+        if (stored != null && DueQueues.isDue(DueQueues.dueMs(stored, queue), now)) {
+            TableEdit table = edit(target, stored);
+            work.accept(table);
+            table.save();
+        }
+    }
+
+    private TableEdit edit(Target target, TableRow stored) {
+        return new TableEdit(target, stored, command.getPolicy(), now, rows);
+    }
+}

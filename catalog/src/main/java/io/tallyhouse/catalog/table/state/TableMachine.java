@@ -1,0 +1,40 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
+import java.util.function.Supplier;
+
+/** The state machine of a shard's tables. */
+public final class TableMachine implements StateMachine {
+    private final TableQueries queries = new TableQueries();
+
+    @Override
+    public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+        return reply(() -> new TableCommands(Messages.parse(TableCommand.parser(), command), position, rows).apply());
+    }
+
+    @Override
+    public ByteString query(ByteString query, LogPosition position, Rows rows) {
+        return reply(() -> queries.answer(Messages.parse(TableQuery.parser(), query), position, rows));
+    }
+
+    private static ByteString reply(Supplier<TableReply.Builder> request) {
+        try {
+            return request.get().build().toByteString();
+        } catch (RequestException refused) {
+            return TableReply.newBuilder()
+                    .setRefusal(Refusals.of(refused))
+                    .build()
+                    .toByteString();
+        } catch (TryAgain again) {
+            return again.reply().toByteString();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import java.util.List;
+import java.util.Objects;
+
+/** Hands each query to the class that knows its rows. */
+final class TableQueries {
+    private final FileListing listing = new FileListing();
+
+    TableReply.Builder answer(TableQuery query, LogPosition now, Rows rows) {
+        Target target = query.getTarget();
+        return switch (query.getQueryCase()) {
+            case NAMING -> naming(target, now, rows);
+            case DUE -> DueQueues.due(rows, target.getShard(), query.getDue(), now);
+            case CENSUS -> TableReply.newBuilder().setCensus(Censuses.read(rows));
+            case TABLES ->
+                TableReply.newBuilder()
+                        .addAllTables(Tenants.allTables(
+                                rows, target, PageBudget.cap(query.getTables().getLimit())));
+            default -> {
+                TableRow stored = TableView.stored(target, rows);
+                if (stored == null || !TableView.exists(stored)) {
+                    throw TableView.noSuchTable(target);
+                }
+                TableView table = new TableView(target, stored, query.getPolicy(), now, rows);
+                table.requireReachable(target);
+                yield answer(query, table);
+            }
+        };
+    }
+
+    static TableReply.Builder naming(Target target, LogPosition now, Rows rows) {
+        TableRow stored = TableView.stored(target, rows);
+        TableReply.Builder reply = TableReply.newBuilder().setTimeMs(now.logTimeMs());
+        return stored == null ? reply : reply.setHead(stored.getHead());
+    }
+
+    static TableDescription describe(TableView table) {
+        return TableDescription.newBuilder()
+                .setHead(table.row.getHead())
+                .setDefinition(table.definition())
+                .addAllWriterMarkers(StreamingWriters.markers(table))
+                .build();
+    }
+
+    private TableReply.Builder answer(TableQuery query, TableView table) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        boolean byId = !query.getTarget().hasName();
+        return switch (query.getQueryCase()) {
+            case HEAD -> reply.setHead(table.row.getHead());
+            case DESCRIBE -> reply.setDescription(describe(table));
+            case DEFINITION -> reply.setDefinition(DefinitionVersions.version(table, query.getDefinition()));
+            case PARTS -> reply.addAllParts(parts(table, query.getParts()));
+            case LAYOUT -> reply.setDefinition(table.definition()).addAllParts(DefinitionVersions.layoutParts(table));
+            case SNAPSHOTS ->
+                reply.addAllSnapshots(History.page(
+                        table,
+                        query.getSnapshots().getFrom(),
+                        query.getSnapshots().getLimit()));
+            case SNAPSHOT -> {
+                History.require(table, query.getSnapshot(), byId);
+                yield reply.addSnapshots(History.snapshot(table, query.getSnapshot()));
+            }
+            case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(History.at(table, query.getSnapshotAtWallMs()));
+            case FILES -> reply.setFiles(listing.files(table, query.getFiles(), byId));
+            case CHANGES -> reply.setFiles(ChangeListing.changes(table, query.getChanges()));
+            case STATISTICS -> reply.setHead(table.row.getHead()).addAllColumns(ColumnSums.stored(table));
+            case LATEST_RENDERING -> {
+                Rendering wanted = query.getLatestRendering();
+                Rendering found = Renderings.latest(table, wanted.getName(), wanted.getSnapshotId());
+                yield found == null ? reply : reply.setRendering(found);
+            }
+            case FIRST_ANSWER -> {
+                CommitResult first =
+                        RequestKeys.firstAnswer(table, query.getFirstAnswer().getKeysList());
+                yield first == null ? reply.setLandingStage(table.row.getLandingStage()) : reply.setResult(first);
+            }
+            case PIN -> reply.setPin(Leases.find(table, query.getPin()));
+            case HOLD -> Leases.isHeld(table, query.getHold()) ? reply.setDescription(describe(table)) : reply;
+            case ALLOW_WRITES_MS ->
+                Sweeps.areWritesAllowed(table, query.getAllowWritesMs()) ? reply.setHead(table.row.getHead()) : reply;
+            case DOOMED -> reply.addAllObjects(KnownObjects.doomed(table, query.getDoomed()));
+            case UNKNOWN_PATHS ->
+                reply.addAllObjects(
+                        KnownObjects.unknownAmong(table, query.getUnknownPaths().getPathsList()));
+            case OBJECTS ->
+                reply.addAllObjects(KnownObjects.page(
+                        table,
+                        query.getObjects().getAfterPath(),
+                        query.getObjects().getLimit()));
+            case HELD_SNAPSHOTS ->
+                reply.addAllSnapshots(HeldSnapshots.below(
+                        table,
+                        query.getHeldSnapshots().getFrom(),
+                        query.getHeldSnapshots().getLimit()));
+            case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
+            default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
+        };
+    }
+
+    private static List<DefinitionPart> parts(TableView table, TableQuery.Parts wanted) {
+        return wanted.getIdsList().stream()
+                .map(id -> DefinitionVersions.findPart(table, wanted.getKind(), id))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,138 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.Parser;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.catalog.table.proto.Policy;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.table.proto.TenantRow;
+import io.tallyhouse.catalog.table.proto.Tombstone;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.HeadOrBuilder;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One table's rows, for reading. */
+class TableView {
+    final TableId id;
+    final LogPosition now;
+    final Policy policy;
+    final TenantRow tenant;
+    final TableRow.Builder row;
+
+    private final Rows rows;
+
+    TableView(Target target, TableRow stored, Policy policy, LogPosition now, Rows rows) {
+        this.id = new TableId(target.getTenant(), target.getShard(), target.getSerial());
+        this.now = now;
+        this.policy = policy;
+        this.tenant = Tenants.read(rows, id.tenant());
+        this.row = stored.toBuilder();
+        this.rows = rows;
+    }
+
+    static @Nullable TableRow stored(Target target, Rows rows) {
+        return Messages.read(
+                rows, key(target.getTenant(), target.getSerial(), RowKind.TABLE).bytes(), TableRow.parser());
+    }
+
+    /** A table whose rows are being erased is already gone for every request. */
+    static boolean exists(@Nullable TableRow stored) {
+        return stored != null && stored.getTombstone().getPhase() != Tombstone.Phase.ERASING_ROWS;
+    }
+
+    static Key key(int tenant, long serial, RowKind kind) {
+        return Key.ofTable(tenant, serial).addByte(kind.marker());
+    }
+
+    static RequestException noSuchTable(Target target) {
+        TableName name = target.getName();
+        return Failure.NO_SUCH_TABLE.because(
+                target.hasName()
+                        ? "Table does not exist: " + String.join(".", name.getNamespaceList()) + "." + name.getName()
+                        : "Table does not exist");
+    }
+
+    /** Refuses a request that names the table by a name that it no longer has, or whose tenant is deleted. */
+    void requireReachable(Target target) {
+        if (target.hasName()
+                && (tenant.getDeleted()
+                        || head().getState() != TableState.LIVE
+                        || !head().getName().equals(target.getName()))) {
+            throw noSuchTable(target);
+        }
+    }
+
+    void requireNotDropped() {
+        if (isDropped() || tenant.getDeleted()) {
+            throw Failure.NO_SUCH_TABLE.because("Table does not exist: it has been dropped");
+        }
+    }
+
+    HeadOrBuilder head() {
+        return row.getHeadOrBuilder();
+    }
+
+    boolean isDropped() {
+        return head().getState() == TableState.DROPPED;
+    }
+
+    Key key(RowKind kind) {
+        return key(id.tenant(), id.serial(), kind);
+    }
+
+    byte @Nullable [] get(Key key) {
+        return rows.get(key.bytes());
+    }
+
+    <T> @Nullable T find(Key key, Parser<T> parser) {
+        return Messages.read(rows, key.bytes(), parser);
+    }
+
+    /** For a row that another row promises. */
+    <T> T require(Key key, Parser<T> parser) {
+        return Objects.requireNonNull(find(key, parser), () -> "table " + id + " lacks a row");
+    }
+
+    /** The rows whose keys start with {@code prefix}. */
+    Rows.Cursor scan(Key prefix) {
+        return rows.scan(prefix.bytes(), prefix.end());
+    }
+
+    Rows.Cursor scan(byte[] from, byte[] to) {
+        return rows.scan(from, to);
+    }
+
+    /** Up to {@code limit} rows of a range, copied so that the caller may change them as it goes. */
+    List<Row> take(byte[] from, byte[] to, int limit) {
+        List<Row> taken = new ArrayList<>();
+        try (Rows.Cursor cursor = rows.scan(from, to)) {
+            for (; taken.size() < limit && cursor.valid(); cursor.next()) {
+                taken.add(new Row(cursor.key(), cursor.value()));
+            }
+        }
+        return taken;
+    }
+
+    List<Row> take(Key prefix, int limit) {
+        return take(prefix.bytes(), prefix.end(), limit);
+    }
+
+    @Nullable
+    PathRow path(String path) {
+        return find(key(RowKind.PATH).add(path), PathRow.parser());
+    }
+
+    Definition definition() {
+        return require(key(RowKind.DEFINITION).addLong(head().getDefinitionVersion()), Definition.parser());
+    }
+}

@@ -1,0 +1,41 @@
+package io.tallyhouse.catalog.table.state;
+
+/** All the upkeep of a table that needs nothing but its rows. Each part plans the next tidying that it needs. */
+final class Tidying {
+    private static final int TABLE_COST = 8;
+
+    private Tidying() {}
+
+    static void step(TableEdit table, StepBudget budget) {
+        table.row.clearTidyDueMs();
+        if (table.row.getLandingStage() != 0) {
+            // Whoever began this commit may have died.
+            Stages.advance(table, table.row.getLandingStage());
+            budget.spend(budget.left());
+        } else if (DroppedTables.isErasing(table)) {
+            DroppedTables.erase(table, budget);
+        } else {
+            tidy(table, budget);
+        }
+        if (budget.isSpent()) {
+            table.tidySoon();
+        }
+        budget.spend(TABLE_COST);
+    }
+
+    private static void tidy(TableEdit table, StepBudget budget) {
+        if (table.tenant.getDeleted()) {
+            Names.drop(table);
+            budget.spend(StepBudget.FILE * Leases.releaseAll(table, budget.filesLeft()));
+        }
+        Timers.fire(table, budget);
+        if (table.isDropped()) {
+            DroppedTables.tidy(table, budget);
+        } else {
+            Expiry.expire(table);
+        }
+        Garbage.judge(table, budget);
+        Expiry.purge(table, budget);
+        Sweeps.planLastSweep(table);
+    }
+}

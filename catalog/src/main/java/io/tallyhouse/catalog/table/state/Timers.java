@@ -1,0 +1,72 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+
+/** Things that a table must do at a log time. They lie among its own rows, so they go when it does. */
+final class Timers {
+    enum Action {
+        /** The subject is the pin's number. */
+        END_PIN('p'),
+        /** The subject is the row's key after the table's id. */
+        DELETE_ROW('r'),
+        /** The subject is the stage's id. */
+        END_STAGE('s'),
+        DROP_IF_UNNAMED('u');
+
+        private final byte marker;
+
+        Action(char marker) {
+            this.marker = (byte) marker;
+        }
+
+        static Action of(byte marker) {
+            return Arrays.stream(values())
+                    .filter(action -> action.marker == marker)
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    private static final int ACTION_OFFSET = Key.TABLE_PREFIX_BYTES + Long.BYTES;
+
+    private Timers() {}
+
+    static void set(TableEdit table, long timeMs, Action action, byte[] subject) {
+        table.put(key(table, timeMs, action, subject), TableEdit.NO_VALUE);
+        table.tidyBy(timeMs + 1);
+    }
+
+    static void deleteRowAt(TableEdit table, long timeMs, Key row) {
+        set(table, timeMs, Action.DELETE_ROW, Key.tail(row.bytes(), Key.TABLE_PREFIX_BYTES - 1));
+    }
+
+    static void cancel(TableEdit table, long timeMs, Action action, byte[] subject) {
+        table.delete(key(table, timeMs, action, subject));
+    }
+
+    /** Runs the timers whose time has passed, and plans the next tidying for the rest. */
+    static void fire(TableEdit table, StepBudget budget) {
+        for (Row timer : table.take(table.key(RowKind.TIMER), budget.left() + 1)) {
+            if (timer.number() >= table.now.logTimeMs() || budget.isSpent()) {
+                table.tidyBy(timer.number() + 1);
+                return;
+            }
+            budget.spend(1);
+            table.delete(timer);
+            byte[] subject = Key.tail(timer.key(), ACTION_OFFSET + 1);
+            switch (Action.of(timer.key()[ACTION_OFFSET])) {
+                case END_PIN -> Leases.release(table, Longs.fromByteArray(subject));
+                case DELETE_ROW ->
+                    table.delete(
+                            Key.ofTable(table.id.tenant(), table.id.serial()).add(subject));
+                case END_STAGE -> Stages.discard(table, Longs.fromByteArray(subject), budget);
+                case DROP_IF_UNNAMED -> Names.dropIfUnnamed(table);
+            }
+        }
+    }
+
+    private static Key key(TableView table, long timeMs, Action action, byte[] subject) {
+        return table.key(RowKind.TIMER).addLong(timeMs).addByte(action.marker).add(subject);
+    }
+}

@@ -1,0 +1,129 @@
+package io.tallyhouse.catalog.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.replication.MemoryGroups;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+
+/** The real table shards over rows and a store in memory, on a clock that only the test moves. */
+public final class MemoryCatalog {
+    public static final int SHARDS = 2;
+
+    private final MemoryGroups groups = new MemoryGroups();
+    private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
+    private final AtomicLong serials = new AtomicLong();
+    private final TableShards shards;
+
+    public MemoryCatalog(Settings settings) {
+        this(settings, UnaryOperator.identity());
+    }
+
+    /** @param storeSeenByCatalog lets a test stall or fail the checks of a commit */
+    public MemoryCatalog(Settings settings, UnaryOperator<ObjectStore> storeSeenByCatalog) {
+        for (int shard = 1; shard <= SHARDS; shard++) {
+            // No request here is for the home section.
+            groups.host(shard, new ShardMachine(new TableMachine(), new TableMachine()));
+        }
+        shards = new TableShards(groups, () -> SHARDS, storeSeenByCatalog.apply(store), settings);
+    }
+
+    public Catalog catalog() {
+        return shards.catalog();
+    }
+
+    public TableLifecycle lifecycle() {
+        return shards.lifecycle();
+    }
+
+    public MemoryObjectStore store() {
+        return store;
+    }
+
+    public MemoryGroups groups() {
+        return groups;
+    }
+
+    /** A table of tenant 1 in shard 1, named {@code test.t<serial>}. */
+    public TableRef createTable(Schema schema, PartitionSpec spec, Map<String, String> properties) {
+        return createTable(1, Definitions.first(schema, spec, SortOrder.unsorted(), properties));
+    }
+
+    public TableRef createTable(int tenant, DefinitionChange definition) {
+        TableId id = new TableId(tenant, 1, serials.incrementAndGet());
+        TableName name = TableName.newBuilder()
+                .addNamespace("test")
+                .setName("t" + id.serial())
+                .build();
+        lifecycle().create(id, Optional.of(name), false, definition, deadline(id));
+        return new TableRef(id, name);
+    }
+
+    public TableRef rename(TableId table, String name) {
+        TableName to = TableName.newBuilder().addNamespace("test").setName(name).build();
+        lifecycle().rename(table, lifecycle().naming(table).version(), to, deadline(table));
+        return new TableRef(table, to);
+    }
+
+    public void drop(TableId table) {
+        lifecycle().drop(table, lifecycle().naming(table).version(), deadline(table));
+    }
+
+    /** Moves the clock, and does nothing else. */
+    public void advance(Duration duration) {
+        groups.advance(duration);
+    }
+
+    /** One step in each shard; false if none was due. */
+    public boolean tidyOnce() {
+        return catalog().shards().get().stream().map(shards::tidy).reduce(false, Boolean::logicalOr);
+    }
+
+    /** Does all the upkeep that is due and needs no worker. */
+    public void tidy() {
+        for (int steps = 0; tidyOnce(); steps++) {
+            assertThat(steps).as("steps of tidying without end").isLessThan(1_000_000);
+        }
+    }
+
+    /** How many rows mention the table, in its own range or in the shard's queues. */
+    public long rowsOf(TableId table) {
+        byte[] own = Bytes.concat(Ints.toByteArray(table.tenant()), Longs.toByteArray(table.serial()));
+        return groups.rows(table.shard()).keys().stream()
+                .filter(key -> Bytes.indexOf(key, own) == 0 || isQueued(key, table))
+                .count();
+    }
+
+    private static boolean isQueued(byte[] key, TableId table) {
+        ByteBuffer fields = ByteBuffer.wrap(key);
+        return key.length == 26
+                && fields.getInt(0) == 0
+                && fields.getInt(6) == table.tenant()
+                && fields.getLong(18) == table.serial();
+    }
+
+    private long deadline(TableId table) {
+        return lifecycle().naming(table).logTimeMs() + 10_000;
+    }
+}
