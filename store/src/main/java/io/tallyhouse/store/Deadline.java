@@ -33,7 +33,8 @@ final class Deadline {
 
     /** Waits a random and growing time, so that rivals fall out of step; throws {@code reason} if time is up. */
     void pauseOrThrow(RequestException reason) {
-        if (remainingNanos() <= 0 || Thread.currentThread().isInterrupted()) {
+        // An attempt with no time left to hear answers would hide the real reason behind silence.
+        if (remainingNanos() <= 2 * pauseNanos || Thread.currentThread().isInterrupted()) {
             throw reason;
         }
         Uninterruptibles.sleepUninterruptibly(ThreadLocalRandom.current().nextLong(pauseNanos), NANOSECONDS);

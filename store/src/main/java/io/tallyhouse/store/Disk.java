@@ -66,6 +66,7 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         if (!current) {
             writer.commit(batch -> batch.state()
                     .setRecovering(true)
+                    .setStartedEmpty(isNew || found.getStartedEmpty())
                     .setPlacementFingerprint(fingerprint)
                     .setScrubEndedAtMs(isNew ? clock.millis() : found.getScrubEndedAtMs()));
         }

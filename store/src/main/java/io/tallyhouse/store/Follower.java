@@ -50,6 +50,8 @@ final class Follower {
             }
             repairing.lock();
             try {
+                // A slow disk may have the votes queued, and repairing those would slow it further.
+                Futures.await(disk.writer().flush());
                 proposer.apply(feed.missed(entries).stream().map(Change::repair).toList());
                 Futures.await(disk.writer().flush());
             } finally {

@@ -59,6 +59,10 @@ final class Holder {
         return recovery.isCaughtUp();
     }
 
+    void vouch() {
+        recovery.vouch();
+    }
+
     void close() {
         try {
             resources.close();

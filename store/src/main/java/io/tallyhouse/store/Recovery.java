@@ -52,7 +52,7 @@ final class Recovery {
     }
 
     /** Throws if a partner does not answer; the next call goes on from there. */
-    void catchUp() {
+    synchronized void catchUp() {
         if (isCaughtUp()) {
             return;
         }
@@ -69,12 +69,27 @@ final class Recovery {
             // To the very end: a key that is voted on meanwhile moves there.
             feed.readThrough(Long.MAX_VALUE, entries -> adopt(partner, feed.missed(entries)));
         }
+        resume();
+        LOG.info("The store has caught up with {}", coordinator.partners());
+    }
+
+    /** Takes the operator's word that the disk is no old copy, unless it is known to have started empty. */
+    synchronized void vouch() {
+        if (disk.index().state().getStartedEmpty()) {
+            LOG.warn("The store's disk started empty, so it must hear from {} in any case", coordinator.partners());
+        } else if (!isCaughtUp()) {
+            freeOfDeletedRows = true;
+            resume();
+            LOG.warn("The store takes the operator's word that its disk has lost nothing");
+        }
+    }
+
+    private void resume() {
         acceptor.raiseFloor(coordinator.ballots().next());
         disk.writer().commit(batch -> {
             batch.advanceFeed();
-            batch.state().setRecovering(false);
+            batch.state().setRecovering(false).setStartedEmpty(false);
         });
-        LOG.info("The store has caught up with {}", coordinator.partners());
     }
 
     private Map<String, Response> fence(long ballot) {

@@ -44,6 +44,13 @@ public final class StoreService implements AutoCloseable {
         return holder == null || holder.isCaughtUp();
     }
 
+    /** Stops waiting for a node that is gone for good. If this disk is in fact an old copy, objects may be lost. */
+    public void vouch() {
+        if (holder != null) {
+            holder.vouch();
+        }
+    }
+
     @Override
     public void close() {
         if (holder != null) {

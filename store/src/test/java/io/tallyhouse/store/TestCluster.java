@@ -13,6 +13,7 @@ import io.tallyhouse.cluster.ClusterMap;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,11 +107,23 @@ final class TestCluster implements AutoCloseable {
     }
 
     void start(String node) {
+        start(node, settings);
+    }
+
+    /** The setting lasts until the node is next started. */
+    void restartWith(String node, Setting<?> setting, long value) {
+        Map<String, String> changed = new HashMap<>(settings);
+        changed.put(setting.key(), Long.toString(value));
+        stop(node);
+        start(node, changed);
+    }
+
+    private void start(String node, Map<String, String> given) {
         MeterRegistry meters = new SimpleMeterRegistry();
         InstantSource clock = () -> Instant.now().plus(clockErrors.getOrDefault(node, Duration.ZERO));
         Transport transport = new Intercepted(network.join(node));
         StoreService service =
-                StoreService.start(directory(node), transport, fixed(map), new Settings(settings), clock, meters);
+                StoreService.start(directory(node), transport, fixed(map), new Settings(given), clock, meters);
         running.put(node, new Running(service, meters));
     }
 

@@ -1,0 +1,55 @@
+package io.tallyhouse.store;
+
+import static io.tallyhouse.store.TestCluster.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.format.Request;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Counts what requests send. */
+class CostTest extends ThreeNodeTest {
+    private final Queue<Request> sent = new ConcurrentLinkedQueue<>();
+
+    @Test
+    void aCheckUsuallyCallsOneOtherNodeAndStopsCallingASilentOne() {
+        cluster.put("a", "k", bytes(1, SMALL));
+        cluster.awaitRepaired();
+        stopMaintenance();
+        cluster.network.isolate("b");
+        AtomicInteger toSilent = new AtomicInteger();
+        cluster.refuse((to, request) -> {
+            if (request.hasLookup()) {
+                toSilent.addAndGet(to.equals("b") ? 1 : 0);
+                sent.add(request);
+            }
+            return false;
+        });
+
+        IntStream.range(0, 1_000)
+                .forEach(_ -> assertThat(cluster.via("a").stat("k")).isPresent());
+
+        // A busy machine makes some answers late enough for the other node to be asked too.
+        assertThat(sent.size() - toSilent.get()).isEqualTo(1_000);
+        assertThat(toSilent.get()).isLessThan(500);
+    }
+
+    @Test
+    void aPageOfAListingScansOnlyThatManyRows() {
+        putMany("a", "other/", 500);
+        List<StoredObject> objects = putMany("a", "table/", 500);
+        cluster.awaitRepaired();
+        cluster.refuse((_, request) -> !request.hasFeed() && !sent.add(request));
+
+        List<StoredObject> page =
+                cluster.via("a").list("table/", objects.get(99).key(), 10);
+
+        assertThat(page).isEqualTo(objects.subList(100, 110));
+        assertThat(sent).hasSize(2).allMatch(request -> request.getScan().getLimit() == 10);
+    }
+}

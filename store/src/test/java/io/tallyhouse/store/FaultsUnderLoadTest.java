@@ -1,0 +1,164 @@
+package io.tallyhouse.store;
+
+import static io.tallyhouse.store.TestCluster.eventually;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every kind of fault in a seeded order, under racing calls whose history is then checked. */
+class FaultsUnderLoadTest {
+    private static final int CALLERS = 12;
+    private static final int CALLS_PER_STEP = 150;
+
+    private enum Fault {
+        CRASH,
+        REBOOT,
+        EMPTY_DISK,
+        OLD_DISK,
+        CUT_OFF,
+        ONE_WAY_CUT,
+        LOST_AND_LATE_MESSAGES,
+        CLOCK_STEP,
+        REBOOT_OF_ALL
+    }
+
+    private final History history = new History();
+    private final Map<String, Path> backups = new HashMap<>();
+    private TestCluster cluster;
+    private Workload workload;
+
+    /** {@code -Dstore.seeds=N} runs more. */
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("store.seeds", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noFaultChangesAnAnswer(long seed, @TempDir Path root) throws Exception {
+        Random random = new Random(seed);
+        cluster = new TestCluster(root, seed % 2 == 0 ? 4 : 3);
+        cluster.settings.put(StoreSettings.REQUEST_TIMEOUT.key(), "300");
+        try (TestCluster _ = cluster.startAll()) {
+            workload = new Workload(cluster, history);
+            underLoad(random, () -> strikeAll(random));
+
+            cluster.awaitRepaired();
+            cluster.restartWith(TestCluster.CLIENT, StoreSettings.REQUEST_TIMEOUT, 10_000);
+            int objects = workload.audit(cluster.via(TestCluster.CLIENT));
+            assertThat(history.violations()).isEmpty();
+            assertThat(history.deleteCount()).isGreaterThan(50);
+            assertThat(cluster.holders.stream()
+                            .mapToDouble(node -> cluster.metric(node, "store.objects"))
+                            .sum())
+                    .isEqualTo(3.0 * objects);
+        }
+    }
+
+    private void underLoad(Random random, Callable<?> faults) throws Exception {
+        AtomicBoolean done = new AtomicBoolean();
+        List<Future<?>> callers = new ArrayList<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int caller = 0; caller < CALLERS; caller++) {
+                Random own = new Random(random.nextLong());
+                callers.add(threads.submit(() -> {
+                    while (!done.get()) {
+                        workload.callOnce(own);
+                        LockSupport.parkNanos(1_000_000);
+                    }
+                }));
+            }
+            try {
+                faults.call();
+            } finally {
+                done.set(true);
+            }
+        }
+        for (Future<?> caller : callers) {
+            caller.get();
+        }
+    }
+
+    private List<Fault> strikeAll(Random random) throws IOException {
+        for (String node : cluster.holders) {
+            awaitCalls();
+            cluster.stop(node);
+            backups.put(node, cluster.backUp(node));
+            cluster.start(node);
+        }
+        List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+        Collections.shuffle(faults, random);
+        for (Fault fault : faults) {
+            strike(fault, cluster.holders.get(random.nextInt(cluster.holders.size())), random);
+            awaitCalls();
+            cluster.heal();
+            // Two copies survive the loss of one disk, and not of a second before the first is refilled.
+            cluster.holders.forEach(cluster::awaitCaughtUp);
+            for (String node : cluster.holders) {
+                eventually(() ->
+                        assertThat(cluster.metric(node, "store.copies.wanted")).isZero());
+            }
+        }
+        return faults;
+    }
+
+    private void strike(Fault fault, String node, Random random) throws IOException {
+        switch (fault) {
+            case CRASH, REBOOT, EMPTY_DISK, OLD_DISK -> takeDown(fault, node);
+            case CUT_OFF -> cluster.network.isolate(node);
+            case ONE_WAY_CUT -> cluster.holders.forEach(other -> cluster.network.cut(other, node));
+            case LOST_AND_LATE_MESSAGES -> {
+                Random chance = new Random(random.nextLong());
+                cluster.intercept((_, _, _) -> chance.nextInt(5) == 0
+                        ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("lost by the test"))
+                        : new CompletableFuture<>().completeOnTimeout(node, chance.nextInt(30), MILLISECONDS));
+            }
+            case CLOCK_STEP -> cluster.clockErrors.put(node, Duration.ofMinutes(random.nextInt(-60, 60)));
+            case REBOOT_OF_ALL -> {
+                for (String each : cluster.holders) {
+                    cluster.powerOff(each);
+                }
+                cluster.holders.forEach(cluster::start);
+            }
+        }
+    }
+
+    private void takeDown(Fault fault, String node) throws IOException {
+        cluster.stop(node);
+        awaitCalls();
+        if (fault == Fault.REBOOT) {
+            cluster.powerOff(node);
+        } else if (fault == Fault.EMPTY_DISK) {
+            cluster.wipe(node);
+        } else if (fault == Fault.OLD_DISK) {
+            cluster.restore(node, backups.get(node));
+        }
+        cluster.start(node);
+    }
+
+    /** Also shows that calls go on succeeding during the fault. */
+    private void awaitCalls() {
+        long target = workload.answered() + CALLS_PER_STEP;
+        eventually(() -> assertThat(workload.answered()).isGreaterThan(target));
+    }
+}

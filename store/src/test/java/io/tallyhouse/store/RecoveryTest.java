@@ -1,0 +1,190 @@
+package io.tallyhouse.store;
+
+import static io.tallyhouse.store.TestCluster.CLIENT;
+import static io.tallyhouse.store.TestCluster.assertFails;
+import static io.tallyhouse.store.TestCluster.bytes;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends ThreeNodeTest {
+    enum Loss {
+        EMPTY_DISK,
+        OLD_DISK,
+        OLD_DISK_AFTER_REBOOT
+    }
+
+    @ParameterizedTest
+    @EnumSource(Loss.class)
+    void aNodeThatLostWritesSaysNothingUntilItHasCaughtUp(Loss loss) throws IOException {
+        cluster.stop("b");
+        Path old = cluster.backUp("b");
+        cluster.start("b");
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        cluster.stop("a");
+        cluster.stop("b");
+        switch (loss) {
+            case EMPTY_DISK -> cluster.wipe("b");
+            case OLD_DISK -> cluster.restore("b", old);
+            case OLD_DISK_AFTER_REBOOT -> {
+                cluster.powerOff("b");
+                cluster.restore("b", old);
+            }
+        }
+        cluster.start("b");
+        cluster.start("c");
+        // Its own writes since must not pass for proof that it is current.
+        cluster.restart("b");
+
+        ObjectStore caller = impatient();
+        assertFails(Failure.UNAVAILABLE, "b: catching up", () -> caller.stat("k"));
+        assertFails(Failure.UNAVAILABLE, "b: catching up", () -> caller.list("", "", 10));
+        assertFails(Failure.UNAVAILABLE, "b: catching up", () -> caller.put("k", InputStream.nullInputStream()));
+
+        cluster.start("a");
+        cluster.awaitRepaired();
+        cluster.stop("a");
+        assertThat(cluster.via("b").stat("k")).contains(object);
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+    }
+
+    @Test
+    void aCrashedProcessServesAtOnceThoughAnotherNodeIsDead() {
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+
+        cluster.restart("b");
+
+        assertThat(cluster.service("b").isCaughtUp()).isTrue();
+        assertThat(cluster.via("b").stat("k")).contains(object);
+        assertThat(cluster.put("b", "next", bytes(1, 1)).size()).isEqualTo(1);
+    }
+
+    @Test
+    void anOperatorCanVouchForARebootedDiskButNotForAnEmptyOne() throws IOException {
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        cluster.powerOff("b");
+        cluster.start("b");
+        assertThat(cluster.service("b").isCaughtUp()).isFalse();
+
+        cluster.service("b").vouch();
+        assertThat(cluster.via("b").stat("k")).contains(object);
+
+        cluster.stop("b");
+        cluster.wipe("b");
+        cluster.start("b");
+        cluster.restart("b");
+        cluster.service("b").vouch();
+        assertThat(cluster.service("b").isCaughtUp()).isFalse();
+    }
+
+    @Test
+    void aRebootOfAllNodesLosesNothingEvenIfOneDiskIsEmpty() throws IOException {
+        List<StoredObject> objects = new ArrayList<>(putMany("a", "first/", 1_500));
+        cluster.stop("c");
+        objects.addAll(putMany("a", "second/", 100));
+        StoredObject large = cluster.put("a", "third", bytes(1, LARGE));
+        objects.add(large);
+        for (String node : cluster.holders) {
+            cluster.powerOff(node);
+        }
+        cluster.wipe("b");
+
+        cluster.holders.forEach(cluster::start);
+        cluster.awaitRepaired();
+        cluster.stop("a");
+
+        assertThat(cluster.via("b").list("", "", 5_000)).isEqualTo(objects);
+        assertThat(readOwnCopy("b", large)).isEqualTo(bytes(1, LARGE));
+        assertThat(readOwnCopy("c", objects.get(1_550)))
+                .isEqualTo(contentOf(objects.get(1_550).key()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing else", "all reboot", "the others were replaced"})
+    void anOldDiskRevivesNothingWhoseTombstonesAreGone(String meanwhile) throws IOException {
+        List<StoredObject> doomed = putMany("a", "doomed/", 50);
+        List<StoredObject> kept = putMany("a", "kept/", 50);
+        cluster.awaitRepaired();
+        cluster.stop("c");
+        Path old = cluster.backUp("c");
+        cluster.start("c");
+        deleteAll("a", doomed);
+        cluster.awaitRepaired();
+        for (String node : meanwhile.equals("the others were replaced") ? List.of("a", "b") : List.<String>of()) {
+            cluster.stop(node);
+            cluster.wipe(node);
+            cluster.start(node);
+            cluster.awaitRepaired();
+        }
+        List<String> down = meanwhile.equals("all reboot") ? cluster.holders : List.of("c");
+        for (String node : down) {
+            cluster.powerOff(node);
+        }
+
+        cluster.restore("c", old);
+        down.forEach(cluster::start);
+        cluster.awaitRepaired();
+
+        assertThat(cluster.via("c").list("", "", 500)).isEqualTo(kept);
+        assertThat(cluster.metric("c", "store.objects")).isEqualTo(50);
+    }
+
+    @Test
+    void aVoteThatWasLostWithItsDiskDoesNotCountTowardAnAcknowledgement() throws Exception {
+        stopMaintenance();
+        CompletableFuture<Void> late = new CompletableFuture<>();
+        cluster.intercept((from, to, request) -> !from.equals(CLIENT) || !request.hasAccept() || to.equals("a")
+                ? CompletableFuture.completedFuture(null)
+                : to.equals("b") ? late : new CompletableFuture<>().orTimeout(1, MILLISECONDS));
+        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
+        CompletableFuture<StoredObject> put =
+                CompletableFuture.supplyAsync(() -> cluster.put(CLIENT, "k", bytes(1, SMALL)));
+        TestCluster.eventually(
+                () -> assertThat(cluster.metric("a", "store.objects")).isEqualTo(1));
+        cluster.stop("a");
+        cluster.wipe("a");
+        cluster.restartWith("a", StoreSettings.MAINTENANCE_INTERVAL, 3_600_000);
+        cluster.awaitCaughtUp("a");
+
+        late.complete(null);
+        StoredObject object = put.get(60, SECONDS);
+
+        cluster.stop("b");
+        assertThat(cluster.via("c").stat("k")).contains(object);
+    }
+
+    @Test
+    void refusesADirectoryThatItCannotTrust() throws IOException {
+        cluster.stop("a");
+        cluster.stop("b");
+
+        cluster.restore("a", cluster.backUp("b"));
+        assertThatThrownBy(() -> cluster.start("a")).hasMessageContaining("belongs to another node");
+
+        MoreFiles.deleteRecursively(cluster.directory("b").resolve("index"));
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("has lost its index");
+
+        Files.writeString(cluster.directory("b").resolve("FORMAT"), "tallyhouse-store 2");
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("has the format 'tallyhouse-store 2'");
+    }
+}

@@ -1,0 +1,227 @@
+package io.tallyhouse.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.ClusterMap;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.transport.NettyTransport;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Times the store alone: three holders in this process, with real sockets and disks and default settings. Arguments:
+ * an empty directory, the number of small objects, and the MiB of the large one.
+ */
+final class StoreBenchmark {
+    private static final List<String> NODES = List.of("a", "b", "c");
+    private static final ClusterSecret SECRET = new ClusterSecret("the secret of a benchmark's cluster");
+
+    private final Path root;
+    private final Map<String, NettyTransport> transports = new HashMap<>();
+    private final Map<String, StoreService> services = new ConcurrentHashMap<>();
+    private final Map<String, MeterRegistry> meters = new HashMap<>();
+    private final List<String> tables =
+            Stream.generate(() -> UUID.randomUUID() + "/").limit(1_000).toList();
+    private final byte[] noise = TestCluster.bytes(1, 1 << 20);
+
+    private StoreBenchmark(Path root) {
+        this.root = root;
+    }
+
+    static void main(String[] arguments) throws IOException {
+        StoreBenchmark benchmark = new StoreBenchmark(Path.of(arguments[0]));
+        try {
+            benchmark.run(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]) << 20);
+        } finally {
+            for (String node : List.copyOf(benchmark.services.keySet())) {
+                benchmark.wipe(node);
+            }
+        }
+    }
+
+    private void run(int count, long largeBytes) throws IOException {
+        for (String node : NODES) {
+            start(node);
+        }
+        deleteAll("warm-up: delete", putAll("warm-up: put", count / 4, 256));
+        List<StoredObject> objects = new ArrayList<>(putAll("put, 1 writer", 2_000, 1));
+        objects.addAll(putAll("put, 64 writers", count / 2, 64));
+        objects.addAll(putAll("put, 256 writers", count / 2, 256));
+        for (int perSecond : new int[] {10_000, 10_000, 50_000}) {
+            checkAtRate("check", objects, perSecond);
+        }
+        timed("list, a table at a time", objects.size(), () -> tables.forEach(table -> via(0).list(table, "", 1_000)));
+        wipe("c");
+        checkAtRate("check, one node dead", objects, 10_000);
+        start("c");
+        timed("empty disk: catch up", objects.size(), () -> awaitZero("c", "store.recovering"));
+        timed("empty disk: refill", objects.size(), () -> awaitZero("c", "store.copies.wanted"));
+        deleteAll("delete", objects);
+        timed("purge", objects.size(), () -> NODES.forEach(node -> awaitZero(node, "store.tombstones")));
+        streamLarge(largeBytes);
+    }
+
+    private List<StoredObject> putAll(String name, int count, int writers) {
+        Queue<StoredObject> objects = new ConcurrentLinkedQueue<>();
+        Queue<Long> nanos = new ConcurrentLinkedQueue<>();
+        List<Integer> numbers = IntStream.range(0, count).boxed().toList();
+        timed(
+                name,
+                count,
+                () -> Concurrently.forEach(numbers, writers, number -> {
+                    Random random = ThreadLocalRandom.current();
+                    UUID file = new UUID(random.nextLong(), random.nextLong());
+                    String key = tables.get(number % tables.size()) + "data/" + file + ".parquet";
+                    InputStream content =
+                            new ByteArrayInputStream(noise, random.nextInt(1 << 19), random.nextInt(3_000, 8_000));
+                    long startNanos = System.nanoTime();
+                    objects.add(via(number).put(key, content));
+                    nanos.add(System.nanoTime() - startNanos);
+                }));
+        printLatency(nanos);
+        return List.copyOf(objects);
+    }
+
+    /** Open loop: latency counts from when each call was due. */
+    private void checkAtRate(String name, List<StoredObject> objects, int perSecond) {
+        Queue<Long> nanos = new ConcurrentLinkedQueue<>();
+        int count = 5 * perSecond;
+        timed(name, count, () -> {
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                long startNanos = System.nanoTime();
+                for (int call = 0; call < count; call++) {
+                    long dueNanos = startNanos + call * 1_000_000_000L / perSecond;
+                    LockSupport.parkNanos(dueNanos - System.nanoTime());
+                    ObjectStore store = via(call);
+                    String key = objects.get(objects.size() - 1 - call % objects.size())
+                            .key();
+                    threads.execute(() -> {
+                        store.stat(key).orElseThrow();
+                        nanos.add(System.nanoTime() - dueNanos);
+                    });
+                }
+            }
+        });
+        assertThat(nanos).hasSize(count);
+        printLatency(nanos);
+    }
+
+    private void deleteAll(String name, List<StoredObject> objects) {
+        List<ObjectVersion> versions = Lists.transform(objects, StoredObject::version);
+        timed(name, objects.size(), () -> Lists.partition(versions, 1_000).forEach(via(0)::deleteAll));
+    }
+
+    private void streamLarge(long bytes) {
+        InputStream content =
+                new SequenceInputStream(Collections.enumeration(Stream.generate(() -> new ByteArrayInputStream(noise))
+                        .limit(bytes >> 20)
+                        .toList()));
+        timed("large put (MiB)", bytes >> 20, () -> via(0).put("large", content));
+        timed("large read (MiB)", bytes >> 20, () -> {
+            try (InputStream stored = via(1).read(via(1).stat("large").orElseThrow(), 0, bytes)) {
+                assertThat(ByteStreams.exhaust(stored)).isEqualTo(bytes);
+            } catch (IOException problem) {
+                throw new UncheckedIOException(problem);
+            }
+        });
+    }
+
+    private ObjectStore via(int number) {
+        return services.get(NODES.get(number % services.size())).objects();
+    }
+
+    private void awaitZero(String node, String gauge) {
+        while (meters.get(node).get(gauge).gauge().value() > 0) {
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    private void start(String node) throws IOException {
+        NettyTransport transport =
+                new NettyTransport(node, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECRET);
+        transports.put(node, transport);
+        Map<String, String> addresses = new HashMap<>();
+        transports.forEach((id, each) -> addresses.put(id, "127.0.0.1:" + each.port()));
+        transports.values().forEach(each -> each.setPeers(addresses));
+        Cluster cluster = TestCluster.fixed(new ClusterMap(1, List.of(), Map.of(), List.of(NODES)));
+        meters.put(node, new SimpleMeterRegistry());
+        services.put(
+                node,
+                StoreService.start(
+                        root.resolve(node),
+                        transport,
+                        cluster,
+                        Settings.DEFAULTS,
+                        InstantSource.system(),
+                        meters.get(node)));
+    }
+
+    private void wipe(String node) throws IOException {
+        transports.remove(node).close();
+        services.remove(node).close();
+        MoreFiles.deleteRecursively(root.resolve(node));
+        Files.delete(DiskMark.fileFor(root.resolve(node)));
+    }
+
+    private static void timed(String name, long count, Runnable work) {
+        Duration cpuBefore = cpuTime();
+        long startNanos = System.nanoTime();
+        work.run();
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        System.out.printf(
+                "%-26s %,9d in %5.1f s, %,8.0f a second, %6.1f us of CPU each%n",
+                name,
+                count,
+                seconds,
+                count / seconds,
+                cpuTime().minus(cpuBefore).toNanos() / 1e3 / count);
+    }
+
+    private static Duration cpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    private static void printLatency(Collection<Long> nanos) {
+        long[] sorted = nanos.stream().mapToLong(Long::longValue).sorted().toArray();
+        System.out.printf(
+                "%26s p50 %.2f ms, p99 %.2f ms%n",
+                "", sorted[sorted.length / 2] / 1e6, sorted[sorted.length / 100 * 99] / 1e6);
+    }
+}
