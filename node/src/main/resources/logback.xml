@@ -7,6 +7,7 @@
     </encoder>
   </appender>
   <logger name="org.apache.hadoop" level="ERROR"/>
+  <logger name="io.microraft" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -1,6 +1,7 @@
 package io.tallyhouse.node;
 
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.node.client.ExitCodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -49,6 +50,6 @@ public final class Main {
             case null, default -> throw problem;
         };
         command.getErr().println("tallyhouse: " + (message == null ? problem : message));
-        return CommandLine.ExitCode.SOFTWARE;
+        return ExitCodes.of(problem);
     }
 }

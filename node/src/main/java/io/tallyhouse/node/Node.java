@@ -3,14 +3,34 @@ package io.tallyhouse.node;
 import com.google.common.io.Closer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.table.Housekeeper;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.ClusterService;
+import io.tallyhouse.cluster.Role;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.NodeView;
+import io.tallyhouse.gateway.StorageAccess;
+import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.PortRange;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.store.StoreService;
+import io.tallyhouse.store.s3.S3Server;
+import io.tallyhouse.store.s3.SignedCredentials;
 import io.tallyhouse.transport.NettyTransport;
+import io.tallyhouse.worker.Maintenance;
+import io.tallyhouse.worker.audit.Audit;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +43,7 @@ final class Node implements AutoCloseable {
 
     private final NodeConfig config;
     private final Settings settings;
+    private final InstantSource clock = InstantSource.system();
     private final Closer started = Closer.create();
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
 
@@ -31,15 +52,15 @@ final class Node implements AutoCloseable {
         this.settings = config.settings();
     }
 
-    void start() throws IOException, InterruptedException {
-        DataDirectory directory =
-                own(DataDirectory.open(config.directory(), config.self().id()));
+    /** @param vouched an operator has promised that the data directory is no old copy */
+    void start(boolean vouched) throws IOException, InterruptedException {
+        String id = config.self().id();
+        DataDirectory directory = own(DataDirectory.open(config.directory(), id));
         // They are opened last, perhaps after a long wait for the other nodes.
         PortRange.checkFree(config.httpListenAddress());
         PortRange.checkFree(config.s3ListenAddress());
 
-        NettyTransport transport =
-                own(new NettyTransport(config.self().id(), config.peerListenAddress(), config.secret()));
+        NettyTransport transport = own(new NettyTransport(id, config.peerListenAddress(), config.secret()));
         transport.setPeers(peerAddresses(List.of()));
         ReplicationService replication =
                 own(ReplicationService.start(directory.part("replicas"), transport, settings, metrics));
@@ -49,12 +70,58 @@ final class Node implements AutoCloseable {
                 transport,
                 replication.groups(),
                 replication.replicas(),
-                _ -> {
-                    throw new UnsupportedOperationException(ShardMachine.class.getName());
-                },
+                _ -> new ShardMachine(new TableMachine(), new HomeMachine()),
                 settings));
         cluster.watch(map -> transport.setPeers(peerAddresses(map.nodes())));
-        LOG.info("Node {} serves at {}", config.self().id(), config.self().url());
+        StoreService store =
+                own(StoreService.start(directory.part("store"), transport, cluster, settings, clock, metrics));
+        if (vouched) {
+            cluster.vouch();
+        }
+        serve(cluster, replication.groups(), store);
+        LOG.info(
+                "Node {} serves the catalog at {} and the store at {}",
+                id,
+                config.self().url(),
+                config.self().s3Url());
+    }
+
+    /** Every node answers every route, whatever it holds, so clients need not know the roles. */
+    private void serve(ClusterService cluster, Groups groups, StoreService store) throws IOException {
+        ObjectStore objects = store.objects();
+        TableShards shards =
+                new TableShards(groups, () -> cluster.map().shards().size(), objects, settings);
+        Catalog catalog = shards.catalog();
+        Home home = own(Home.start(groups, shards.lifecycle(), catalog.shards(), settings));
+        if (config.self().roles().contains(Role.CATALOG)) {
+            own(new Housekeeper(shards, groups, metrics).start());
+        }
+        if (config.self().roles().contains(Role.WORKER)) {
+            own(Maintenance.start(catalog, objects, settings, metrics));
+        }
+
+        SignedCredentials credentials = new SignedCredentials(config.secret());
+        own(S3Server.start(
+                config.s3ListenAddress(),
+                objects,
+                (_, _) -> java.util.Optional.empty(),
+                credentials,
+                settings,
+                clock,
+                metrics));
+        Backend backend = new Backend(
+                catalog,
+                home,
+                new StorageAccess(credentials, cluster, config.self().id()),
+                clock);
+        own(Gateway.start(
+                config.httpListenAddress(),
+                backend,
+                new NodeView(cluster, groups, store::isCaughtUp, cluster::status, metrics::scrape),
+                new Gateway.Secrets(config.secret(), config.adminToken()),
+                List.of(new AuditRoutes(new Audit(catalog, objects, clock)::page)),
+                settings,
+                metrics));
     }
 
     @Override

@@ -1,14 +1,18 @@
 package io.tallyhouse.node;
 
 import ch.qos.logback.classic.LoggerContext;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.config.NodeSettings;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -20,6 +24,12 @@ final class NodeCommand implements Subcommand {
 
     @Option(names = "--config", required = true, paramLabel = "F", description = "See docs/operations.md.")
     Path configFile;
+
+    @Option(
+            names = "--vouch",
+            description = "Promise that this node's disk is no old copy, so that it serves without hearing from a peer"
+                    + " that is gone for good. If that is untrue, acknowledged writes can be lost.")
+    boolean vouch;
 
     /** A pipe closes however its owner dies, so a temporary cluster leaves no process behind. */
     @Option(names = "--until-input-ends", hidden = true)
@@ -36,13 +46,15 @@ final class NodeCommand implements Subcommand {
         Logger log = logging.getLogger(Node.class);
         Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> log.error("Thread {} died", thread, bug));
 
+        loadRocksDb();
+
         Thread main = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(main)));
         if (untilInputEnds) {
             Thread.ofPlatform().daemon().start(NodeCommand::exitWhenInputEnds);
         }
         try (Node node = new Node(config)) {
-            node.start();
+            node.start(vouch);
             Thread.sleep(Long.MAX_VALUE);
         } catch (InterruptedException told) {
             log.info("Stopped");
@@ -51,6 +63,16 @@ final class NodeCommand implements Subcommand {
             finished.countDown();
         }
         return exitCode;
+    }
+
+    /** Left to itself, RocksDB unpacks its library into a temporary file that a killed node never deletes. */
+    private static void loadRocksDb() throws IOException {
+        Path scratch = Files.createTempDirectory("tallyhouse");
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(scratch.toString());
+        } finally {
+            MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
     }
 
     private void stop(Thread main) {

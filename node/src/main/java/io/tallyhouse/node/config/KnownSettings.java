@@ -1,9 +1,16 @@
 package io.tallyhouse.node.config;
 
 import com.google.common.collect.Sets;
+import io.tallyhouse.catalog.home.HomeSettings;
+import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.cluster.ClusterSettings;
+import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.ReplicationSettings;
+import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.s3.S3Settings;
+import io.tallyhouse.worker.WorkerSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +20,16 @@ import java.util.stream.Stream;
 
 /** Every module's settings. */
 public final class KnownSettings {
-    public static final List<Setting<?>> ALL = Stream.of(NodeSettings.ALL, ClusterSettings.ALL)
+    public static final List<Setting<?>> ALL = Stream.of(
+                    NodeSettings.ALL,
+                    ClusterSettings.ALL,
+                    ReplicationSettings.ALL,
+                    StoreSettings.ALL,
+                    S3Settings.ALL,
+                    TableSettings.ALL,
+                    HomeSettings.ALL,
+                    GatewaySettings.ALL,
+                    WorkerSettings.ALL)
             .flatMap(List::stream)
             .distinct()
             .sorted(Comparator.comparing(Setting::key))

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.NodeProcesses.Lifetime;
 import java.io.Closeable;
@@ -18,7 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** A cluster on this machine's loopback interface, one process a node. */
 public final class LocalCluster implements AutoCloseable {
@@ -30,6 +31,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int LOG_TAIL_BYTES = 4000;
+    private static final int MARKED_DEPTH = 2;
 
     private final Layout layout;
     private final NodeProcesses processes;
@@ -47,9 +49,7 @@ public final class LocalCluster implements AutoCloseable {
             Path directory, int nodes, Map<String, String> settings, List<String> jvmOptions)
             throws IOException, InterruptedException {
         Layout layout = Layout.in(directory);
-        // A random start keeps clear of ports that a cluster has only just left.
-        PortRange ports =
-                PortRange.reserve(PortRange.SIZE * ThreadLocalRandom.current().nextInt(200, 300));
+        PortRange ports = PortRange.reserveAny();
         LocalCluster cluster =
                 new LocalCluster(layout, new NodeProcesses(layout, Lifetime.ATTACHED, jvmOptions), ports::close);
         try {
@@ -136,11 +136,26 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Drops what a node that is down keeps in the machine's memory, as a reboot would. */
+    public static void forgetMarks(ClusterFile.Entry node) throws IOException {
+        Path data = Path.of(node.dir());
+        if (Files.exists(data)) {
+            try (Stream<Path> tree = Files.walk(data, MARKED_DEPTH)) {
+                for (Path directory : tree.filter(Files::isDirectory).toList()) {
+                    Files.deleteIfExists(DiskMark.fileFor(directory));
+                }
+            }
+        }
+    }
+
     /** Stops the nodes and keeps their data. */
     @Override
     public void close() throws IOException {
         try (ports) {
             processes.stop(nodes().stream().map(ClusterFile.Entry::id).toList());
+            for (ClusterFile.Entry node : nodes()) {
+                forgetMarks(node);
+            }
         }
     }
 

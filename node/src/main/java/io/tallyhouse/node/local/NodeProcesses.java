@@ -114,10 +114,10 @@ final class NodeProcesses {
     }
 
     private boolean isNode(ProcessHandle process, String node) {
-        String ending = " io.tallyhouse.node.Main node --config " + layout.configFile(node);
+        String arguments = " io.tallyhouse.node.Main node --config " + layout.configFile(node) + " ";
         return process.info()
                 .commandLine()
-                .filter(line -> line.endsWith(ending) || line.endsWith(ending + " --until-input-ends"))
+                .filter(line -> (line + " ").contains(arguments))
                 .isPresent();
     }
 

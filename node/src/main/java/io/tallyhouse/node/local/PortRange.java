@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 public final class PortRange implements AutoCloseable {
     static final int SIZE = 100;
     /** Higher ports are given to outgoing connections, which could take one while its node is down. */
-    static final int FIRST_EPHEMERAL = 32768;
+    private static final int FIRST_EPHEMERAL = 32768;
 
     private final ServerSocket reservation;
 
@@ -22,7 +23,12 @@ public final class PortRange implements AutoCloseable {
         this.reservation = reservation;
     }
 
-    /** @param from a multiple of 100 */
+    /** The search starts at random, to keep clear of ports that a cluster has only just left. */
+    public static PortRange reserveAny() throws IOException {
+        return reserve(SIZE * ThreadLocalRandom.current().nextInt(200, 300));
+    }
+
+    /** The first free range at or after {@code from}, which is a multiple of 100. */
     static PortRange reserve(int from) throws IOException {
         for (int first = from; first + SIZE <= FIRST_EPHEMERAL; first += SIZE) {
             Optional<ServerSocket> reservation = listen(first + SIZE - 1);
@@ -48,7 +54,7 @@ public final class PortRange implements AutoCloseable {
         }
     }
 
-    int first() {
+    public int first() {
         return reservation.getLocalPort() - SIZE + 1;
     }
 

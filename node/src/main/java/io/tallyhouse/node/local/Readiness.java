@@ -30,7 +30,9 @@ final class Readiness implements AutoCloseable {
     Optional<String> obstacle(ClusterFile cluster, boolean redundant) throws InterruptedException {
         for (ClusterFile.Entry node : cluster.nodes()) {
             try {
-                get(node.url().resolve("/health"), cluster);
+                if (redundant) {
+                    get(node.url().resolve("/health"), cluster);
+                }
                 JsonNode status = JSON.readTree(get(node.url().resolve("/admin/v1/cluster"), cluster));
                 List<String> waiting = status.required("shards")
                         .valueStream()

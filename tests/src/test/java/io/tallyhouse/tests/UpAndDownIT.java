@@ -1,0 +1,167 @@
+package io.tallyhouse.tests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.node.local.PortRange;
+import io.tallyhouse.tests.harness.Events;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands as a user types them, each in a process of its own. */
+class UpAndDownIT {
+    private record Outcome(int exitCode, String output) {}
+
+    @TempDir
+    Path parent;
+
+    private Path directory;
+    private PortRange ports;
+
+    @BeforeEach
+    void reserve() throws IOException {
+        directory = parent.resolve("my cluster");
+        ports = PortRange.reserveAny();
+    }
+
+    @AfterEach
+    void leaveNothingBehind() throws IOException {
+        run("down", "--dir", directory);
+        ports.close();
+    }
+
+    @Test
+    void upStartsThoseThatAreDownAndDownKeepsTheData() throws IOException {
+        succeed("up", "--dir", directory, "--port", ports.first(), "--set", "cluster.shards=4");
+        Path file = directory.resolve("cluster.json");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+        JsonNode json = new ObjectMapper().readTree(file.toFile());
+        assertThat(json.fieldNames()).toIterable().containsExactly("admin-token", "nodes");
+        assertThat(json.get("nodes"))
+                .hasSize(3)
+                .allSatisfy(node -> assertThat(node.fieldNames())
+                        .toIterable()
+                        .containsExactlyInAnyOrder("id", "url", "s3-url", "pid", "dir"));
+        ClusterFile first = ClusterFile.read(directory);
+        TenantCredentials credentials;
+        Table table;
+        try (Tallyhouse client = connect(first)) {
+            assertThat(client.admin(first.adminToken()).cluster().shards()).hasSize(4);
+            credentials = client.admin(first.adminToken()).createTenant("acme");
+            Tenant tenant = client.tenant(credentials);
+            tenant.createNamespace(Events.NAMESPACE);
+            table = Events.create(tenant, "events");
+            table.append(Events.rows(1));
+        }
+
+        ProcessHandle.of(first.nodes().get(1).pid()).orElseThrow().destroyForcibly();
+        succeed("up", "--dir", directory);
+        ClusterFile second = ClusterFile.read(directory);
+        assertThat(second.nodes()).contains(first.nodes().get(0), first.nodes().get(2));
+        assertThat(running(second)).hasSize(3);
+        fail("has 3 nodes", "up", "--dir", directory, "--nodes", 5);
+        fail("`down` must come before", "up", "--dir", directory, "--port", ports.first() + 10);
+        fail("another node is running", "node", "--config", directory.resolve("node1.properties"));
+
+        succeed("down", "--dir", directory);
+        assertThat(running(second)).isEmpty();
+        succeed("up", "--dir", directory, "--port", ports.first() + 10);
+        try (Tallyhouse client = connect(ClusterFile.read(directory))) {
+            assertThat(Events.readIds(client.tenant(credentials).table(table.name())))
+                    .containsExactly(1L);
+        }
+        assertThat(new ObjectMapper()
+                        .readTree(succeed("check", "--dir", directory))
+                        .path("tables")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aBusyPortIsNamedAndNoNodeIsLeftRunning() throws IOException {
+        try (ServerSocket busy = new ServerSocket(ports.first() + 4, 1, InetAddress.getLoopbackAddress())) {
+            fail(
+                    "cannot listen on 127.0.0.1:" + busy.getLocalPort(),
+                    "up",
+                    "--dir",
+                    directory,
+                    "--port",
+                    ports.first());
+        }
+        assertThat(running(ClusterFile.read(directory))).isEmpty();
+    }
+
+    @Test
+    void aMistypedSettingStartsNothing() throws IOException {
+        fail("the nearest is 'pin.max-seconds'", "up", "--dir", directory, "--set", "pin.max-second=5");
+        fail("there is no cluster in", "down", "--dir", directory);
+    }
+
+    @Test
+    void oneNodeIsACluster() throws IOException {
+        succeed("up", "--dir", directory, "--nodes", 1, "--port", ports.first());
+        ClusterFile cluster = ClusterFile.read(directory);
+        try (Tallyhouse client = connect(cluster)) {
+            Tenant tenant = client.tenant(client.admin(cluster.adminToken()).createTenant("acme"));
+            tenant.createNamespace(Events.NAMESPACE);
+            assertThat(Events.create(tenant, "events").append(Events.rows(1))).isEqualTo(1);
+        }
+    }
+
+    private static Tallyhouse connect(ClusterFile cluster) {
+        return Tallyhouse.connect(
+                cluster.nodes().stream().map(ClusterFile.Entry::url).toList());
+    }
+
+    /** A dead process that nobody has reaped yet has no command. */
+    private static Stream<String> running(ClusterFile cluster) {
+        return cluster.nodes().stream()
+                .map(node -> ProcessHandle.of(node.pid())
+                        .flatMap(process -> process.info().command()))
+                .flatMap(Optional::stream);
+    }
+
+    private static String succeed(Object... arguments) throws IOException {
+        Outcome outcome = run(arguments);
+        assertThat(outcome.exitCode()).as(outcome.output()).isZero();
+        return outcome.output();
+    }
+
+    private static void fail(String message, Object... arguments) throws IOException {
+        Outcome outcome = run(arguments);
+        assertThat(outcome.output()).contains(message).doesNotContain("\tat ");
+        assertThat(outcome.exitCode()).isEqualTo(1);
+    }
+
+    private static Outcome run(Object... arguments) throws IOException {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "io.tallyhouse.node.Main"));
+        Stream.of(arguments).map(Object::toString).forEach(command::add);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("TALLYHOUSE_JAVA_OPTS", "-Xms128m -Xmx1g -XX:TieredStopAtLevel=1");
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new Outcome(process.onExit().join().exitValue(), output);
+    }
+}

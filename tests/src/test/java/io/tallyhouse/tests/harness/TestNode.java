@@ -1,0 +1,127 @@
+package io.tallyhouse.tests.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.node.local.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** One node of a {@link TestCluster}, and the faults that can strike it. */
+public final class TestNode {
+    private final LocalCluster cluster;
+    private final ClusterFile.Entry entry;
+
+    TestNode(LocalCluster cluster, ClusterFile.Entry entry) {
+        this.cluster = cluster;
+        this.entry = entry;
+    }
+
+    public String id() {
+        return entry.id();
+    }
+
+    public URI url() {
+        return entry.url();
+    }
+
+    public URI s3Url() {
+        return entry.s3Url();
+    }
+
+    public Path disk() {
+        return Path.of(entry.dir());
+    }
+
+    /** {@code kill -9}, returning once the process is gone. */
+    public void kill() {
+        cluster.process(id()).ifPresent(process -> {
+            process.destroyForcibly();
+            process.onExit().join();
+        });
+    }
+
+    /** SIGTERM, returning once the process is gone. */
+    public void stop() {
+        ProcessHandle process = cluster.process(id()).orElseThrow();
+        process.destroy();
+        process.onExit().join();
+    }
+
+    /** Does not wait for it to serve; {@link TestCluster#restartAndSettle} does. */
+    public void start() throws IOException {
+        cluster.start(id());
+    }
+
+    public void pause() throws IOException {
+        signal("STOP");
+    }
+
+    public void resume() throws IOException {
+        signal("CONT");
+    }
+
+    /** Kills it and clears the machine's memory, so that it cannot prove its disk current when it is next started. */
+    public void powerOff() throws IOException {
+        kill();
+        LocalCluster.forgetMarks(entry);
+    }
+
+    public void wipeDisk() throws IOException {
+        assertDown();
+        delete(disk());
+    }
+
+    /** Copies the disk, for {@link #rollBackDisk}. */
+    public void saveDisk() throws IOException {
+        assertDown();
+        delete(beside(".saved"));
+        run("cp", "-Rp", disk().toString(), beside(".saved").toString());
+    }
+
+    public void rollBackDisk() throws IOException {
+        wipeDisk();
+        Files.move(beside(".saved"), disk());
+    }
+
+    public List<String> log() throws IOException {
+        return Files.readAllLines(beside(".log"));
+    }
+
+    @Override
+    public String toString() {
+        return id();
+    }
+
+    static void delete(Path tree) throws IOException {
+        if (Files.exists(tree)) {
+            MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private Path beside(String suffix) {
+        return disk().resolveSibling(id() + suffix);
+    }
+
+    private void assertDown() {
+        assertThat(cluster.process(id())).as("the process of %s", id()).isEmpty();
+    }
+
+    private void signal(String name) throws IOException {
+        run(
+                "sh",
+                "-c",
+                "kill -" + name + " " + cluster.process(id()).orElseThrow().pid());
+    }
+
+    private static void run(String... command) throws IOException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes());
+        assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    }
+}
