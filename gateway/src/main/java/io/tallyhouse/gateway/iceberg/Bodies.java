@@ -1,0 +1,25 @@
+package io.tallyhouse.gateway.iceberg;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.catalog.TableName;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** Parses the bodies that tables and views share. */
+final class Bodies {
+    private Bodies() {}
+
+    static TableName newName(Request request, ObjectNode body) {
+        return TableName.newBuilder()
+                .addAllNamespace(request.namespace())
+                .setName(Request.validated("request", () -> JsonUtil.getString("name", body)))
+                .build();
+    }
+
+    static UpdateTableRequest update(Request request) {
+        ObjectNode body = request.json();
+        return Request.validated("commit", () -> UpdateTableRequestParser.fromJson(body));
+    }
+}

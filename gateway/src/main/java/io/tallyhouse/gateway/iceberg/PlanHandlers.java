@@ -1,0 +1,38 @@
+package io.tallyhouse.gateway.iceberg;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.iceberg.plan.PlanPage;
+import io.tallyhouse.iceberg.plan.ScanPlanner;
+import org.apache.iceberg.rest.requests.PlanTableScanRequest;
+import org.apache.iceberg.rest.requests.PlanTableScanRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** Server-side scan planning. A plan is complete at once, so there is none to poll or cancel. */
+record PlanHandlers(Backend backend, ScanPlanner planner) {
+    Response plan(Request request) {
+        ObjectNode body = request.json();
+        PlanTableScanRequest scan = Request.validated("scan", () -> PlanTableScanRequestParser.fromJson(body));
+        PlanPage page = backend.onTable(request, table -> planner.plan(table, scan));
+        return Response.streamed(json -> {
+            json.writeStartObject();
+            json.writeStringField("status", "completed");
+            json.writeStringField("plan-id", "completed");
+            page.writeFields(json);
+            json.writeEndObject();
+        });
+    }
+
+    Response tasks(Request request) {
+        ObjectNode body = request.json();
+        String task = Request.validated("request", () -> JsonUtil.getString("plan-task", body));
+        PlanPage page = planner.more(task, request.tenant()::tableWithUuid);
+        return Response.streamed(json -> {
+            json.writeStartObject();
+            page.writeFields(json);
+            json.writeEndObject();
+        });
+    }
+}

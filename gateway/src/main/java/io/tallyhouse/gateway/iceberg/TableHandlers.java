@@ -1,0 +1,139 @@
+package io.tallyhouse.gateway.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
+import io.tallyhouse.catalog.home.Names;
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.home.Tenant;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.StorageAccess;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.commit.CommitRequest;
+import io.tallyhouse.iceberg.commit.NewTables;
+import io.tallyhouse.iceberg.metadata.Listing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.iceberg.util.JsonUtil;
+
+/** Creates, loads and commits to tables. */
+record TableHandlers(Backend backend, IcebergService iceberg) {
+    /** A client that gets 304 keeps its old credentials, so a tag lasts only this fraction of their life. */
+    private static final int TAGS_PER_HOLD = 25;
+
+    Response create(Request request) {
+        ObjectNode body = request.json();
+        TableName name = Bodies.newName(request, body);
+        boolean staged = body.path("stage-create").asBoolean(false);
+        Function<TableId, DefinitionChange> definition = id -> NewTables.first(id, body);
+        Instant now = backend.clock().instant();
+        TableId table = staged
+                ? names().stage(request.tenant(), name, definition)
+                : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
+        return withAccess(request.tenant(), iceberg.loader().afterChange(table), !staged, now);
+    }
+
+    Response load(Request request) {
+        Instant now = backend.clock().instant();
+        Listing listing = backend.onTable(request, iceberg.loader()::load);
+        long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
+        String tag =
+                "\"%s\"".formatted(Hashing.murmur3_128().hashString(listing.metadataLocation() + " " + period, UTF_8));
+        Response response = request.header("If-None-Match")
+                        .filter(tags -> tags.contains(tag))
+                        .isPresent()
+                ? Response.notModified()
+                : withAccess(request.tenant(), listing, true, now);
+        return response.header("ETag", tag);
+    }
+
+    Response commit(Request request) {
+        CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey());
+        Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
+        TableId table = commit.createsTable() ? completeStaged(request, commit, meant) : change(request, commit, meant);
+        Listing listing = iceberg.loader().afterChange(table);
+        return Response.streamed(json -> {
+            json.writeStartObject();
+            writeTable(json, listing, true);
+            json.writeEndObject();
+        });
+    }
+
+    private TableId change(Request request, CommitRequest commit, Optional<TableId> meant) {
+        try {
+            return backend.onTable(request, table -> {
+                iceberg.committer().commit(table, commit);
+                return table.id();
+            });
+        } catch (RequestException refusal) {
+            // The table may have lost the name since an earlier copy of this request landed.
+            return meant.filter(table ->
+                            Refusals.isFinal(refusal) && iceberg.committer().wasApplied(table, commit))
+                    .orElseThrow(() -> refusal);
+        }
+    }
+
+    /** The content lands first and the name second, so a reader never finds the table half made. */
+    private TableId completeStaged(Request request, CommitRequest commit, Optional<TableId> meant) {
+        TableId table = meant.orElseThrow(() -> Failure.UNSUPPORTED.because(
+                "a commit can create only a table that was staged: send stage-create first, and assign its UUID"));
+        iceberg.committer().commit(TableRef.byId(table), commit);
+        try {
+            names().publish(request.tenant(), table, request.tableName(), request.requestKey());
+        } catch (RequestException refusal) {
+            boolean namedAlready = Refusals.isFinal(refusal)
+                    && backend.catalog().tables().head(TableRef.byId(table)).hasName();
+            if (!namedAlready) {
+                throw refusal.failure() == Failure.ALREADY_EXISTS
+                                && refusal.getMessage().startsWith("Table")
+                        ? Failure.ALREADY_EXISTS.because("Requirement failed: table already exists")
+                        : refusal;
+            }
+        }
+        return table;
+    }
+
+    /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */
+    private Response withAccess(Tenant tenant, Listing listing, boolean named, Instant heldAfter) {
+        StorageAccess.Grant grant =
+                backend.storage().readWrite(tenant, listing.table(), heldAfter.plus(holdDuration()));
+        return Response.streamed(json -> {
+            json.writeStartObject();
+            writeTable(json, listing, named);
+            JsonUtil.writeStringMap("config", grant.config(), json);
+            json.writeFieldName("storage-credentials");
+            json.writeTree(grant.storageCredentials());
+            json.writeEndObject();
+        });
+    }
+
+    private static void writeTable(JsonGenerator json, Listing listing, boolean named) throws IOException {
+        if (named) {
+            json.writeStringField("metadata-location", listing.metadataLocation());
+        }
+        json.writeFieldName("metadata");
+        listing.writeMetadata(json);
+    }
+
+    private Duration holdDuration() {
+        return backend.catalog().pins().holdDuration();
+    }
+
+    private Names names() {
+        return backend.home().names();
+    }
+}

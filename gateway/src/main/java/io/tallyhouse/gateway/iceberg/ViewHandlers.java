@@ -1,0 +1,56 @@
+package io.tallyhouse.gateway.iceberg;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.catalog.home.Names;
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.view.Views;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableRef;
+import org.apache.iceberg.rest.requests.CreateViewRequest;
+import org.apache.iceberg.rest.requests.CreateViewRequestParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+
+/** Creates, loads and replaces views. */
+record ViewHandlers(Names names, Views views) {
+    Response create(Request request) {
+        ObjectNode body = request.json();
+        CreateViewRequest view = Request.validated("view", () -> CreateViewRequestParser.fromJson(body));
+        return afterChange(names.create(
+                request.tenant(),
+                Kind.VIEW,
+                Bodies.newName(request, body),
+                id -> Views.first(id, view),
+                request.requestKey()));
+    }
+
+    Response load(Request request) {
+        return reply(names.onTable(request.tenant(), Kind.VIEW, request.tableName(), views::load));
+    }
+
+    Response commit(Request request) {
+        UpdateTableRequest update = Bodies.update(request);
+        return afterChange(names.onTable(request.tenant(), Kind.VIEW, request.tableName(), view -> {
+            views.commit(view, update, request.requestKey());
+            return view.id();
+        }));
+    }
+
+    private Response afterChange(TableId view) {
+        return reply(Refusals.afterChange(() -> views.load(TableRef.byId(view))));
+    }
+
+    private static Response reply(ViewMetadata view) {
+        return Response.streamed(json -> {
+            json.writeStartObject();
+            json.writeStringField("metadata-location", view.metadataFileLocation());
+            json.writeFieldName("metadata");
+            ViewMetadataParser.toJson(view, json);
+            json.writeEndObject();
+        });
+    }
+}

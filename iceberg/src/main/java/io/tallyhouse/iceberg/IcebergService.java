@@ -1,0 +1,65 @@
+package io.tallyhouse.iceberg;
+
+import io.tallyhouse.iceberg.commit.ImportMemory;
+import io.tallyhouse.iceberg.commit.TableCommitter;
+import io.tallyhouse.iceberg.metadata.Histories;
+import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.Parts;
+import io.tallyhouse.iceberg.plan.ScanPlanner;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.iceberg.render.Renderings;
+import io.tallyhouse.iceberg.view.Views;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+
+/** Tables as Iceberg, in both directions. One serves a whole node. */
+public final class IcebergService {
+    private static final int CACHES = 5;
+
+    private final TableLoader loader;
+    private final TableCommitter committer;
+    private final Views views;
+    private final ScanPlanner planner;
+    private final RenderedObjects renderedObjects;
+
+    public IcebergService(Catalog catalog, ObjectStore store, Settings settings) {
+        long cacheBytes = settings.get(IcebergSettings.CACHE_BYTES) / CACHES;
+        Parts parts = new Parts(catalog.tables(), cacheBytes);
+        Layouts layouts = new Layouts(parts, cacheBytes);
+        Histories histories =
+                new Histories(catalog.tables(), cacheBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
+        Listings listings = new Listings(parts, histories);
+        Renderings renderings = new Renderings(catalog, store);
+        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, cacheBytes);
+        ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
+        loader = new TableLoader(catalog, listings, lists);
+        committer = new TableCommitter(catalog, store, listings, layouts, lists, memory);
+        views = new Views(catalog);
+        planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
+        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists);
+    }
+
+    public TableLoader loader() {
+        return loader;
+    }
+
+    public TableCommitter committer() {
+        return committer;
+    }
+
+    public Views views() {
+        return views;
+    }
+
+    public ScanPlanner planner() {
+        return planner;
+    }
+
+    /** The hook for the S3 front. */
+    public RenderedObjects renderedObjects() {
+        return renderedObjects;
+    }
+}

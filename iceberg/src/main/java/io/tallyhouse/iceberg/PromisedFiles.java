@@ -1,0 +1,96 @@
+package io.tallyhouse.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.iceberg.render.Renderings;
+import io.tallyhouse.iceberg.view.Views;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.view.ViewMetadataParser;
+
+/** Renders a file that a load has named when it is first read. */
+final class PromisedFiles implements RenderedObjects {
+    private final Catalog catalog;
+    private final Renderings renderings;
+    private final Listings listings;
+    private final ManifestLists lists;
+
+    PromisedFiles(Catalog catalog, Renderings renderings, Listings listings, ManifestLists lists) {
+        this.catalog = catalog;
+        this.renderings = renderings;
+        this.listings = listings;
+        this.lists = lists;
+    }
+
+    @Override
+    public Optional<StoredObject> resolve(TableId table, String path) {
+        try {
+            return PromisedNames.snapshotOfList(path)
+                    .map(snapshotId -> manifestList(table, snapshotId))
+                    .or(() -> TableVersion.ofPath(path).map(version -> metadataFile(table, version)))
+                    .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
+                    .or(() -> renderings.store().stat(TablePaths.key(table, path)));
+        } catch (RequestException failure) {
+            if (Refusals.isGone(failure)) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
+    }
+
+    private StoredObject manifestList(TableId table, long snapshotId) {
+        return lists.ofAnyAge(table, hold(table, snapshotId), snapshotId).object();
+    }
+
+    /** A snapshot that can get no new hold is still served while an earlier one lasts. */
+    private TableDescription hold(TableId table, long snapshotId) {
+        return lists.tryHold(table, snapshotId).orElseGet(() -> {
+            catalog.tables().snapshot(TableRef.byId(table), snapshotId);
+            return catalog.tables().describe(TableRef.byId(table));
+        });
+    }
+
+    private StoredObject metadataFile(TableId table, TableVersion version) {
+        return renderings.once(table, version.snapshotId(), version.path(), file -> {
+            TableDescription now = catalog.tables().describe(TableRef.byId(table));
+            if (version.floor() > now.getHead().getSnapshotId()) {
+                throw Failure.NOT_FOUND.because("the table never had the version " + version);
+            }
+            Definition definition = catalog.tables().definition(table, version.definitionVersion());
+            String json = now.getHead().getIsView()
+                    ? ViewMetadataParser.toJson(Views.metadata(table, definition))
+                    : JsonUtil.generate(
+                            listings.of(table, version, definition, now.getWriterMarkersList())::writeMetadata, false);
+            try (OutputStream out = file.create()) {
+                out.write(json.getBytes(UTF_8));
+            } catch (IOException problem) {
+                throw new UncheckedIOException(problem);
+            }
+        });
+    }
+
+    private StoredObject emptyList(TableId table) {
+        long head = catalog.tables().head(TableRef.byId(table)).getSnapshotId();
+        return renderings.once(
+                table, head, PromisedNames.EMPTY_LIST, file -> CoreInternals.writeList(file, 0, null, 0, List.of()));
+    }
+}

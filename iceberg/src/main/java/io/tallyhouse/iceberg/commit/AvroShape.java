@@ -1,0 +1,104 @@
+package io.tallyhouse.iceberg.commit;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.util.List;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Checks that Avro records are what they claim, without building them. Avro's readers allocate whatever length a file
+ * states, and loop as often as it says.
+ */
+final class AvroShape {
+    private static final int MAX_DEPTH = 16;
+    private static final int MAX_SCHEMA_NODES = 5000;
+
+    /** Room for every statistic of 10,000 columns. */
+    private static final int MAX_RECORD_VALUES = 300_000;
+
+    /** Nulls and nested records take no bytes, but honest files have only a few of them for each byte. */
+    private static final int MAX_VALUES_PER_BYTE = 8;
+
+    private final Schema schema;
+    private long valuesLeft = MAX_SCHEMA_NODES;
+
+    AvroShape(String schemaJson) {
+        schema = new Schema.Parser(NameValidator.NO_VALIDATION)
+                .setValidateDefaults(false)
+                .parse(schemaJson);
+        checkSchema(schema, 0);
+    }
+
+    void check(byte[] block, long records) throws IOException {
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(block, null);
+        long blockValuesLeft = (long) MAX_VALUES_PER_BYTE * block.length;
+        for (long record = 0; record < records; record++) {
+            long allowed = Math.min(MAX_RECORD_VALUES, blockValuesLeft);
+            valuesLeft = allowed;
+            skip(schema, in);
+            blockValuesLeft -= allowed - valuesLeft;
+        }
+        if (!in.isEnd()) {
+            throw new IOException("a block is longer than its records");
+        }
+    }
+
+    private void checkSchema(Schema type, int depth) {
+        if (depth > MAX_DEPTH || --valuesLeft < 0) {
+            throw new IllegalArgumentException("its schema is too deep or too large");
+        }
+        List<Schema> children = switch (type.getType()) {
+            case RECORD -> Lists.transform(type.getFields(), Schema.Field::schema);
+            case UNION -> type.getTypes();
+            case ARRAY -> List.of(type.getElementType());
+            case MAP -> List.of(type.getValueType());
+            default -> List.of();
+        };
+        children.forEach(child -> checkSchema(child, depth + 1));
+    }
+
+    private void skip(Schema type, BinaryDecoder in) throws IOException {
+        if (--valuesLeft < 0) {
+            throw new IOException("a record has too many values");
+        }
+        switch (type.getType()) {
+            case RECORD -> {
+                for (Schema.Field field : type.getFields()) {
+                    skip(field.schema(), in);
+                }
+            }
+            case UNION -> skip(type.getTypes().get(in.readIndex()), in);
+            case ARRAY -> skipItems(in, false, type.getElementType());
+            case MAP -> skipItems(in, true, type.getValueType());
+            case STRING, BYTES -> skipSized(in);
+            case FIXED -> in.skipFixed(type.getFixedSize());
+            case INT, LONG, ENUM -> in.readLong();
+            case FLOAT -> in.readFloat();
+            case DOUBLE -> in.readDouble();
+            case BOOLEAN -> in.readBoolean();
+            case NULL -> in.readNull();
+        }
+    }
+
+    private void skipItems(BinaryDecoder in, boolean keyed, Schema item) throws IOException {
+        for (long count = in.readArrayStart(); count != 0; count = in.arrayNext()) {
+            for (long index = 0; index < count; index++) {
+                if (keyed) {
+                    skipSized(in);
+                }
+                skip(item, in);
+            }
+        }
+    }
+
+    private static void skipSized(BinaryDecoder in) throws IOException {
+        int length = in.readInt();
+        if (length < 0) {
+            throw new IOException("a value has a negative length");
+        }
+        in.skipFixed(length);
+    }
+}

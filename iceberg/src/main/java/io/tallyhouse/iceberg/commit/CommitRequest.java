@@ -1,0 +1,83 @@
+package io.tallyhouse.iceberg.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RequestKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdate.AddSnapshot;
+import org.apache.iceberg.MetadataUpdate.AssignUUID;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirement.AssertTableDoesNotExist;
+import org.apache.iceberg.UpdateRequirement.AssertTableUUID;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+
+/** An engine's commit, with what can be told about it without looking at the table. */
+public record CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
+    private static final int MAX_UPDATES = 100_000;
+    private static final int MAX_SNAPSHOTS = 100;
+
+    /**
+     * Only Java sends a request key. So a commit also gets one from its last snapshot's id and manifest list, and the
+     * one that completes a staged table from that fact.
+     */
+    public static CommitRequest of(UpdateTableRequest parsed, Optional<RequestKey> key) {
+        CommitRequest request = new CommitRequest(parsed.requirements(), parsed.updates(), List.of());
+        List<AddSnapshot> added = request.updates(AddSnapshot.class);
+        if (parsed.updates().size() > MAX_UPDATES || added.size() > MAX_SNAPSHOTS) {
+            throw Failure.TOO_LARGE.because(
+                    "a commit has at most %d updates and %d snapshots".formatted(MAX_UPDATES, MAX_SNAPSHOTS));
+        }
+        List<RequestKey> keys = new ArrayList<>(key.stream().toList());
+        if (!added.isEmpty()) {
+            org.apache.iceberg.Snapshot last = added.getLast().snapshot();
+            keys.add(key("iceberg-snapshot/" + last.snapshotId(), String.valueOf(last.manifestListLocation())));
+        } else if (request.createsTable()) {
+            keys.add(key("iceberg-create", UpdateTableRequestParser.toJson(parsed)));
+        }
+        return new CommitRequest(parsed.requirements(), parsed.updates(), List.copyOf(keys));
+    }
+
+    public boolean createsTable() {
+        return requires(AssertTableDoesNotExist.class);
+    }
+
+    /** The UUID of the table that the client means, if it says. */
+    public Optional<String> tableUuid() {
+        return createsTable()
+                ? updates(AssignUUID.class).stream().map(AssignUUID::uuid).findFirst()
+                : requirements(AssertTableUUID.class).stream()
+                        .map(AssertTableUUID::uuid)
+                        .findFirst();
+    }
+
+    boolean requires(Class<? extends UpdateRequirement> type) {
+        return !requirements(type).isEmpty();
+    }
+
+    boolean has(Class<? extends MetadataUpdate> type) {
+        return updates.stream().anyMatch(type::isInstance);
+    }
+
+    <T extends UpdateRequirement> List<T> requirements(Class<T> type) {
+        return requirements.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    <T extends MetadataUpdate> List<T> updates(Class<T> type) {
+        return updates.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    private static RequestKey key(String name, String content) {
+        return RequestKey.newBuilder()
+                .setKey(name)
+                .setFingerprint(Hashing.farmHashFingerprint64()
+                        .hashString(content, UTF_8)
+                        .asLong())
+                .build();
+    }
+}

@@ -1,0 +1,75 @@
+package io.tallyhouse.iceberg.commit;
+
+import io.tallyhouse.model.Failure;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.transforms.UnknownTransform;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** What any table's schemas, specs and sort orders must satisfy, beyond Iceberg's own checks. */
+final class DefinitionLimits {
+    private static final int MAX_COLUMNS = 10_000;
+
+    /** Iceberg reserves the highest ids for its metadata columns. */
+    private static final int MAX_COLUMN_ID = Integer.MAX_VALUE - 201;
+
+    private static final int MAX_PARTITION_FIELDS = 64;
+
+    /** Every load lists them all. */
+    private static final int MAX_SPECS_OR_ORDERS = 256;
+
+    private DefinitionLimits() {}
+
+    static void check(Schema schema) {
+        Set<Integer> ids = new HashSet<>();
+        checkIds(schema.asStruct(), ids);
+        require(
+                !ids.isEmpty() && ids.size() <= MAX_COLUMNS,
+                "a schema has 1 to " + MAX_COLUMNS + " columns, nested ones included");
+        require(!TypeUtil.indexByName(schema.asStruct()).containsKey(""), "a column needs a name");
+    }
+
+    static void check(TableMetadata metadata) {
+        for (PartitionSpec spec : metadata.specs()) {
+            require(
+                    spec.specId() < MAX_SPECS_OR_ORDERS,
+                    "a table can have had at most " + MAX_SPECS_OR_ORDERS + " partition specs");
+            require(
+                    spec.fields().size() <= MAX_PARTITION_FIELDS,
+                    "a partition spec has at most " + MAX_PARTITION_FIELDS + " fields");
+            for (PartitionField field : spec.fields()) {
+                require(
+                        !(field.transform() instanceof UnknownTransform),
+                        "unknown partition transform " + field.transform());
+            }
+            // The catalog binds every listed spec to the current schema.
+            spec.toUnbound().bind(metadata.schema(), true).partitionType().field(0);
+        }
+        require(
+                metadata.sortOrders().size() <= MAX_SPECS_OR_ORDERS,
+                "a table has at most " + MAX_SPECS_OR_ORDERS + " sort orders");
+    }
+
+    private static void checkIds(Type type, Set<Integer> seen) {
+        if (type.isNestedType()) {
+            for (NestedField field : type.asNestedType().fields()) {
+                require(
+                        field.fieldId() >= 0 && field.fieldId() <= MAX_COLUMN_ID && seen.add(field.fieldId()),
+                        "column '%s' has a repeated or reserved id".formatted(field.name()));
+                checkIds(field.type(), seen);
+            }
+        }
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw Failure.INVALID.because(problem);
+        }
+    }
+}

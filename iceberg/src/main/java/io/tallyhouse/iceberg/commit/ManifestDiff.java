@@ -1,0 +1,134 @@
+package io.tallyhouse.iceberg.commit;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.TableFileIO;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.io.InputFile;
+
+/**
+ * Finds what an engine's snapshots change. It reads only the manifests that a snapshot and its parent do not share,
+ * and takes nothing from them but files: the engine's counts and summaries are never used, nor are its manifests kept.
+ */
+final class ManifestDiff {
+    /** Estimates of the heap that parsed things take, beside their own bytes. */
+    private static final int OBJECT_BYTES = 200;
+
+    private static final int MANIFEST_BYTES = 1000;
+    private static final int MAX_CHANGED_MANIFESTS = 20_000;
+
+    private final TableId table;
+    private final TableLayout layout;
+    private final TableFileIO io;
+    private final ImportMemory.Share memory;
+    private final UntrustedAvro avro;
+    private int manifestsRead;
+
+    ManifestDiff(TableId table, TableLayout layout, ObjectStore store, ImportMemory.Share memory) {
+        this.table = table;
+        this.layout = layout;
+        this.io = new TableFileIO(store, table);
+        this.memory = memory;
+        this.avro = new UntrustedAvro(memory);
+    }
+
+    List<ManifestFile> readList(String location) {
+        Map<String, ManifestFile> byPath = new LinkedHashMap<>();
+        avro.forEachPiece(open(location), piece -> {
+            memory.take(piece.getLength());
+            for (ManifestFile manifest : CoreInternals.readList(piece)) {
+                int summaries = manifest.partitions() == null
+                        ? 0
+                        : manifest.partitions().size();
+                memory.take(MANIFEST_BYTES + (long) summaries * OBJECT_BYTES);
+                if (byPath.put(manifest.path(), manifest) != null) {
+                    throw Failure.INVALID.because("manifest '%s' is listed twice".formatted(manifest.path()));
+                }
+            }
+        });
+        return List.copyOf(byPath.values());
+    }
+
+    /** Fills in the files that the snapshot with this id adds and removes. */
+    void compare(List<ManifestFile> parent, List<ManifestFile> child, long snapshotId, SnapshotDraft.Builder draft) {
+        Map<String, Long> unseen = new LinkedHashMap<>();
+        forEachLive(parent, child, file -> {
+            memory.take(OBJECT_BYTES + (long) file.location().length());
+            unseen.put(file.location(), file.dataSequenceNumber());
+        });
+        forEachLive(child, parent, file -> {
+            Long formerSequence = unseen.remove(file.location());
+            if (formerSequence == null) {
+                draft.addAdd(added(file, snapshotId));
+            } else if (!formerSequence.equals(file.dataSequenceNumber())) {
+                throw Failure.INVALID.because(
+                        "file '%s' is already in the table, with another sequence number".formatted(file.location()));
+            }
+        });
+        unseen.keySet().forEach(location -> draft.addRemove(TablePaths.committable(table, location)));
+    }
+
+    private FileEntry added(ContentFile<?> file, long snapshotId) {
+        Long sequence = file.dataSequenceNumber();
+        if (sequence == null || sequence < 1 || sequence > snapshotId) {
+            throw Failure.INVALID.because("file '%s' has the data sequence number %s in snapshot %d"
+                    .formatted(file.location(), sequence, snapshotId));
+        }
+        if (!layout.definition().getSpecIdsList().contains(file.specId())) {
+            throw Failure.INVALID.because("partition spec " + file.specId() + " has been removed");
+        }
+        FileEntry entry = FileEntries.of(table, layout, file).toBuilder()
+                .setDataSequenceNumber(sequence == snapshotId ? 0 : sequence)
+                .build();
+        memory.take((long) OBJECT_BYTES * (entry.getColumnsCount() + 2) + entry.getSerializedSize());
+        return entry;
+    }
+
+    private void forEachLive(List<ManifestFile> manifests, List<ManifestFile> except, Consumer<ContentFile<?>> action) {
+        Set<String> shared = except.stream().map(ManifestFile::path).collect(Collectors.toSet());
+        for (ManifestFile manifest : manifests) {
+            if (shared.contains(manifest.path())) {
+                continue;
+            }
+            if (++manifestsRead > MAX_CHANGED_MANIFESTS) {
+                throw Failure.TOO_LARGE.because(
+                        "one commit may change at most " + MAX_CHANGED_MANIFESTS + " manifests");
+            }
+            PartitionSpec spec = layout.spec(manifest.partitionSpecId());
+            avro.forEachPiece(
+                    open(manifest.path()),
+                    piece -> CoreInternals.forEachLive(manifest, piece, spec, entry -> {
+                        if ((entry.file().content() == FileContent.DATA)
+                                != (manifest.content() == ManifestContent.DATA)) {
+                            throw new IllegalArgumentException("it mixes data and delete files");
+                        }
+                        action.accept(entry.file());
+                    }));
+        }
+    }
+
+    private InputFile open(String location) {
+        InputFile file = io.newInputFile(location);
+        if (!file.exists()) {
+            throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));
+        }
+        return file;
+    }
+}

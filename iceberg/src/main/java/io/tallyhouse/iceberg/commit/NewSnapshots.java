@@ -1,0 +1,120 @@
+package io.tallyhouse.iceberg.commit;
+
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.Listing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.SnapshotView;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdate.AddSnapshot;
+import org.apache.iceberg.MetadataUpdate.RemoveSnapshotRef;
+import org.apache.iceberg.MetadataUpdate.SetSnapshotRef;
+import org.apache.iceberg.SnapshotRef;
+
+/** The snapshots that a commit adds. They must continue the table's one line of history, and become current. */
+final class NewSnapshots {
+    private final Listing listing;
+    private final List<org.apache.iceberg.Snapshot> added;
+    private final boolean removesMain;
+
+    NewSnapshots(Listing listing, CommitRequest request) {
+        this.listing = listing;
+        this.added = request.updates(AddSnapshot.class).stream()
+                .map(AddSnapshot::snapshot)
+                .toList();
+        Optional<Long> before = listing.ref(SnapshotRef.MAIN_BRANCH).map(ListedSnapshot::shownId);
+        Optional<Long> after = before;
+        for (MetadataUpdate update : request.updates()) {
+            if (update instanceof SetSnapshotRef ref && ref.name().equals(SnapshotRef.MAIN_BRANCH)) {
+                after = Optional.of(ref.snapshotId());
+            } else if (update instanceof RemoveSnapshotRef ref && ref.name().equals(SnapshotRef.MAIN_BRANCH)) {
+                after = Optional.empty();
+            }
+        }
+        removesMain = before.isPresent() && after.isEmpty();
+        if (added.isEmpty() && after.isPresent() && !after.equals(before)) {
+            throw Failure.UNSUPPORTED.because("moving 'main' back is not supported: restore the snapshot instead");
+        }
+        if (!added.isEmpty() && !after.equals(Optional.of(added.getLast().snapshotId()))) {
+            throw Failure.UNSUPPORTED.because("staged snapshots are not supported: a new snapshot must become 'main'");
+        }
+        checkLine(before);
+    }
+
+    boolean isEmpty() {
+        return added.isEmpty() && !removesMain;
+    }
+
+    /** Whether the commit discards the table's present files, as create-or-replace does. */
+    boolean replacesTable() {
+        return removesMain
+                || (listing.snapshotId() > 0
+                        && !added.isEmpty()
+                        && added.getFirst().parentId() == null);
+    }
+
+    /** Our id for a snapshot that is listed or new. */
+    Optional<Long> find(long shownId) {
+        return added.stream()
+                .filter(snapshot -> snapshot.snapshotId() == shownId)
+                .map(org.apache.iceberg.Snapshot::sequenceNumber)
+                .findFirst()
+                .or(() -> listing.snapshotShownAs(shownId).map(ListedSnapshot::id));
+    }
+
+    /** Reads the manifests. A table cannot be left without a snapshot, so removing "main" makes an empty one. */
+    List<SnapshotDraft> read(ManifestDiff diff, List<ManifestFile> current, IntUnaryOperator schemaIds) {
+        List<SnapshotDraft> drafts = new ArrayList<>();
+        List<ManifestFile> parent = current;
+        for (org.apache.iceberg.Snapshot snapshot : added) {
+            SnapshotDraft.Builder draft = SnapshotDrafts.describing(snapshot);
+            if (snapshot.schemaId() != null) {
+                draft.setSchemaId(schemaIds.applyAsInt(snapshot.schemaId()));
+            }
+            List<ManifestFile> child = diff.readList(snapshot.manifestListLocation());
+            diff.compare(parent, child, snapshot.sequenceNumber(), draft);
+            drafts.add(drafts.isEmpty() && replacesTable() ? replacing(draft) : draft.build());
+            parent = child;
+        }
+        if (removesMain) {
+            SnapshotDraft.Builder draft = SnapshotDraft.newBuilder();
+            diff.compare(current, List.of(), listing.snapshotId() + 1, draft);
+            drafts.add(replacing(draft));
+        }
+        return drafts;
+    }
+
+    private static SnapshotDraft replacing(SnapshotDraft.Builder draft) {
+        return draft.setOperation(Operation.OVERWRITE)
+                .setView(SnapshotView.newBuilder().setReplacesTable(true))
+                .build();
+    }
+
+    private void checkLine(Optional<Long> head) {
+        Optional<Long> parent = head;
+        long id = listing.snapshotId();
+        Set<Long> seen = new HashSet<>();
+        for (org.apache.iceberg.Snapshot snapshot : added) {
+            boolean startsAfresh = snapshot.parentId() == null && seen.isEmpty();
+            if (snapshot.sequenceNumber() != ++id
+                    || !(startsAfresh || parent.equals(Optional.ofNullable(snapshot.parentId())))) {
+                throw Failure.CONFLICT.because(
+                        "Requirement failed: branch main has changed: the next snapshot has sequence number %d and parent %s"
+                                .formatted(id, parent.map(Object::toString).orElse("none")));
+            }
+            if (!seen.add(snapshot.snapshotId())
+                    || listing.snapshotShownAs(snapshot.snapshotId()).isPresent()) {
+                throw Failure.INVALID.because("snapshot id " + snapshot.snapshotId() + " is already in use");
+            }
+            parent = Optional.of(snapshot.snapshotId());
+        }
+    }
+}

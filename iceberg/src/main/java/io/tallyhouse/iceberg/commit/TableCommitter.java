@@ -1,0 +1,107 @@
+package io.tallyhouse.iceberg.commit;
+
+import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.model.store.ObjectStore;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/** Lands engines' commits. A call that returns has been applied, now or by an earlier copy of the request. */
+public final class TableCommitter {
+    private static final int MAX_ATTEMPTS = 5;
+    private static final int MAX_EXPIRY_HOLDS = 1000;
+    private static final int HOLDS_AT_ONCE = 32;
+
+    private final Catalog catalog;
+    private final ObjectStore store;
+    private final Listings listings;
+    private final Layouts layouts;
+    private final ManifestLists lists;
+    private final ImportMemory memory;
+
+    public TableCommitter(
+            Catalog catalog,
+            ObjectStore store,
+            Listings listings,
+            Layouts layouts,
+            ManifestLists lists,
+            ImportMemory memory) {
+        this.catalog = catalog;
+        this.store = store;
+        this.listings = listings;
+        this.layouts = layouts;
+        this.lists = lists;
+        this.memory = memory;
+    }
+
+    public void commit(TableRef table, CommitRequest request) {
+        TableDescription now = catalog.tables().describe(table);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                attempt(table, now, request);
+                return;
+            } catch (RequestException refusal) {
+                if (!Refusals.isFinal(refusal)) {
+                    throw refusal;
+                }
+                if (wasApplied(table.id(), request)) {
+                    return;
+                }
+                // If the table moved meanwhile, the client's requirements decide whether that matters.
+                TableDescription before = now;
+                now = catalog.tables().describe(table);
+                if (attempt == MAX_ATTEMPTS
+                        || TableVersion.of(now.getHead()).equals(TableVersion.of(before.getHead()))) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
+    /** Ask before refusing: a client that is refused deletes the files of its commit. */
+    public boolean wasApplied(TableId table, CommitRequest request) {
+        try {
+            return !request.keys().isEmpty()
+                    && catalog.commits().firstAnswer(table, request.keys()).isPresent();
+        } catch (RequestException failure) {
+            if (failure.failure() == Failure.NO_SUCH_TABLE) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    private void attempt(TableRef table, TableDescription now, CommitRequest request) {
+        if (request.createsTable() && now.getHead().getState() != TableState.STAGED) {
+            throw Failure.CONFLICT.because("Requirement failed: table already exists");
+        }
+        try (ImportMemory.Share share = memory.new Share()) {
+            Translation.Result result =
+                    new Translation(listings.of(table.id(), now), request, store, layouts, lists).run(share);
+            Commit commit = result.commit();
+            if (commit.getSnapshotsCount() > 0 || commit.hasDefinitionChange() || commit.getRaiseFloorTo() > 0) {
+                holdForCleanUp(table.id(), result.expired());
+                catalog.commits().commit(table, commit);
+            }
+        }
+    }
+
+    /** A client that has expired snapshots goes on to read their manifest lists, and Spark fails if one is missing. */
+    private void holdForCleanUp(TableId table, List<Long> expired) {
+        expired.stream()
+                .limit(MAX_EXPIRY_HOLDS)
+                .gather(Gatherers.mapConcurrent(HOLDS_AT_ONCE, id -> lists.tryHold(table, id)))
+                .forEach(_ -> {});
+    }
+}

@@ -1,0 +1,44 @@
+package io.tallyhouse.iceberg.commit;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definition;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
+import org.apache.iceberg.MetadataUpdate.RemoveSchemas;
+
+/** A client's removal of schemas and specs that nothing uses. The newest stay, since clients number from them. */
+final class Unlisting {
+    private Unlisting() {}
+
+    /** @param current the manifests of the current snapshot, which are read only if a spec is removed */
+    static void applyTo(Definition.Builder definition, CommitRequest request, Supplier<List<ManifestFile>> current) {
+        for (RemoveSchemas removal : request.updates(RemoveSchemas.class)) {
+            if (removal.schemaIds().contains(definition.getCurrentSchemaId())) {
+                throw Failure.INVALID.because("Cannot remove the current schema");
+            }
+            List<Integer> kept = without(definition.getSchemaIdsList(), removal.schemaIds());
+            definition.clearSchemaIds().addAllSchemaIds(kept);
+        }
+        for (RemovePartitionSpecs removal : request.updates(RemovePartitionSpecs.class)) {
+            if (removal.specIds().contains(definition.getDefaultSpecId())) {
+                throw Failure.INVALID.because("Cannot remove the default partition spec");
+            }
+            for (ManifestFile manifest : current.get()) {
+                if (removal.specIds().contains(manifest.partitionSpecId())) {
+                    throw Failure.CONFLICT.because("partition spec " + manifest.partitionSpecId() + " is still in use");
+                }
+            }
+            List<Integer> kept = without(definition.getSpecIdsList(), removal.specIds());
+            definition.clearSpecIds().addAllSpecIds(kept);
+        }
+    }
+
+    private static List<Integer> without(List<Integer> ids, Set<Integer> removed) {
+        int newest = Collections.max(ids);
+        return ids.stream().filter(id -> id == newest || !removed.contains(id)).toList();
+    }
+}

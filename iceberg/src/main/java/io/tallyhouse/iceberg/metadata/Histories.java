@@ -1,0 +1,109 @@
+package io.tallyhouse.iceberg.metadata;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Each table's encoded history, so that a load fetches and encodes only the snapshots that are new to this node. */
+public final class Histories {
+    private static final int PAGE = 1000;
+
+    /** A table's unbroken line of snapshots, and the tagged ones from before it. */
+    record History(List<ListedSnapshot> line, List<ListedSnapshot> tagged) {}
+
+    private static final History NONE = new History(List.of(), List.of());
+
+    private final Tables tables;
+    private final int maxListed;
+    private final Cache<TableId, History> cache;
+
+    public Histories(Tables tables, long cacheBytes, int maxListed) {
+        this.tables = tables;
+        this.maxListed = maxListed;
+        this.cache = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes)
+                .weigher((TableId _, History history) -> weight(history))
+                .build();
+    }
+
+    /** The line ends at the version's snapshot. It starts above the floor if older ones have expired since. */
+    History of(TableId table, TableVersion version, Collection<Long> taggedIds) {
+        if (version.snapshotId() == 0) {
+            return NONE;
+        }
+        History known = Objects.requireNonNullElse(cache.getIfPresent(table), NONE);
+        long first = Math.max(version.floor(), version.snapshotId() - maxListed + 1);
+        List<ListedSnapshot> line = line(table, known.line(), first, version.snapshotId());
+        History history = new History(
+                line, tagged(table, known.tagged(), taggedIds, line.getFirst().id()));
+        if (known.line().isEmpty() || known.line().getLast().id() <= version.snapshotId()) {
+            cache.put(table, history);
+        }
+        return history;
+    }
+
+    private List<ListedSnapshot> line(TableId table, List<ListedSnapshot> known, long first, long last) {
+        List<ListedSnapshot> line = new ArrayList<>();
+        if (!known.isEmpty() && known.getFirst().id() <= first) {
+            known.stream()
+                    .filter(snapshot -> snapshot.id() >= first && snapshot.id() <= last)
+                    .forEach(line::add);
+        }
+        long next = first + line.size();
+        while (next <= last) {
+            List<Snapshot> page =
+                    tables.snapshots(TableRef.byId(table), next - 1, (int) Math.min(PAGE, last - next + 1));
+            if (page.isEmpty() || page.getFirst().getId() > last) {
+                return List.of(fetch(table, last));
+            }
+            if (page.getFirst().getId() > next) {
+                line.clear();
+            }
+            page.stream()
+                    .filter(snapshot -> snapshot.getId() <= last)
+                    .forEach(snapshot -> line.add(ListedSnapshot.of(table, snapshot)));
+            next = line.getLast().id() + 1;
+        }
+        return line;
+    }
+
+    /** A tag that has been dropped since the definition was read may have lost its snapshot, and is left out. */
+    private List<ListedSnapshot> tagged(TableId table, List<ListedSnapshot> known, Collection<Long> ids, long belowId) {
+        Map<Long, ListedSnapshot> knownById = Maps.uniqueIndex(known, ListedSnapshot::id);
+        List<ListedSnapshot> tagged = new ArrayList<>();
+        for (long id : new TreeSet<>(ids).headSet(belowId)) {
+            try {
+                tagged.add(Objects.requireNonNullElseGet(knownById.get(id), () -> fetch(table, id)));
+            } catch (RequestException failure) {
+                if (failure.failure() != Failure.EXPIRED) {
+                    throw failure;
+                }
+            }
+        }
+        return tagged;
+    }
+
+    private ListedSnapshot fetch(TableId table, long snapshotId) {
+        return ListedSnapshot.of(table, tables.snapshot(TableRef.byId(table), snapshotId));
+    }
+
+    private static int weight(History history) {
+        return Ints.saturatedCast(Stream.concat(history.line().stream(), history.tagged().stream())
+                .mapToLong(ListedSnapshot::weightBytes)
+                .sum());
+    }
+}

@@ -1,0 +1,69 @@
+package io.tallyhouse.iceberg.metadata;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.Summaries;
+import io.tallyhouse.model.catalog.TablePaths;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot as Iceberg lists it, encoded once.
+ *
+ * @param id ours, and Iceberg's sequence number
+ * @param fields its JSON from a leading comma on, without the ids, which a stand-in changes
+ */
+public record ListedSnapshot(
+        long id, long shownId, @Nullable Long shownParentId, long timestampMs, int schemaId, SerializedString fields) {
+    private static final int OVERHEAD_BYTES = 160;
+
+    static ListedSnapshot of(TableId table, Snapshot snapshot) {
+        return of(table, snapshot, PromisedNames.list(snapshot.getId()));
+    }
+
+    static ListedSnapshot of(TableId table, Snapshot snapshot, String listPath) {
+        Map<String, String> summary = Summaries.of(snapshot);
+        summary.put("operation", Summaries.operation(snapshot));
+        String object = JsonUtil.generate(
+                json -> {
+                    json.writeStartObject();
+                    json.writeNumberField("sequence-number", snapshot.getId());
+                    json.writeNumberField("timestamp-ms", snapshot.getTimestampMs());
+                    JsonUtil.writeStringMap("summary", summary, json);
+                    json.writeStringField("manifest-list", TablePaths.uri(table, listPath));
+                    json.writeNumberField("schema-id", snapshot.getSchemaId());
+                    json.writeEndObject();
+                },
+                false);
+        return new ListedSnapshot(
+                snapshot.getId(),
+                SnapshotIds.shown(snapshot),
+                SnapshotIds.shownParent(snapshot),
+                snapshot.getTimestampMs(),
+                snapshot.getSchemaId(),
+                new SerializedString("," + object.substring(1, object.length() - 1)));
+    }
+
+    ListedSnapshot withIds(long newShownId, long newParentId) {
+        return new ListedSnapshot(id, newShownId, newParentId, timestampMs, schemaId, fields);
+    }
+
+    /** The text is kept both as characters and as UTF-8. */
+    int weightBytes() {
+        return OVERHEAD_BYTES + 2 * fields.charLength();
+    }
+
+    void writeTo(JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        json.writeNumberField("snapshot-id", shownId);
+        if (shownParentId != null) {
+            json.writeNumberField("parent-snapshot-id", shownParentId);
+        }
+        json.writeRaw(fields);
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tallyhouse.iceberg.metadata;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Tables;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The JSON of schemas, specs and sort orders, which never change. */
+public final class Parts {
+    private record Key(TableId table, DefinitionPart.Kind kind, int id) {}
+
+    private static final int ENTRY_BYTES = 200;
+
+    private final Tables tables;
+    private final Cache<Key, String> cache;
+
+    public Parts(Tables tables, long cacheBytes) {
+        this.tables = tables;
+        this.cache = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes)
+                .weigher((Key _, String json) -> ENTRY_BYTES + json.length())
+                .build();
+    }
+
+    /** Those of the ids that exist, in order. */
+    public NavigableMap<Integer, String> get(TableId table, DefinitionPart.Kind kind, Collection<Integer> ids) {
+        NavigableMap<Integer, String> found = new TreeMap<>();
+        List<Integer> missing = new ArrayList<>();
+        for (int id : ids) {
+            String json = cache.getIfPresent(new Key(table, kind, id));
+            if (json == null) {
+                missing.add(id);
+            } else {
+                found.put(id, json);
+            }
+        }
+        // Schemas can be large, and a reply must fit in one message.
+        for (List<Integer> batch : Lists.partition(missing, kind == DefinitionPart.Kind.SCHEMA ? 8 : 256)) {
+            for (DefinitionPart part : tables.parts(table, kind, batch)) {
+                cache.put(new Key(table, kind, part.getId()), part.getJson());
+                found.put(part.getId(), part.getJson());
+            }
+        }
+        return found;
+    }
+}

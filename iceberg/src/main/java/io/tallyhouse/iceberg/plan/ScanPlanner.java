@@ -1,0 +1,205 @@
+package io.tallyhouse.iceberg.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.Listing;
+import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.rest.requests.PlanTableScanRequest;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Plans scans from the catalog's rows, a page at a time, so that a client need read no manifest. */
+public final class ScanPlanner {
+    private static final int PAGE_FILES = 1000;
+    private static final int MAX_FILTER_CHARS = 64 << 10;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    /** An estimate of the heap that a parsed file takes, beside its own bytes, and as much again for each column. */
+    private static final int OBJECT_BYTES = 300;
+
+    private record Key(TableId table, long snapshotId, String filterJson) {}
+
+    /** @param dataToken where the scan's first page with data files starts */
+    private record Deletes(BiFunction<Long, DataFile, DeleteFile[]> index, ByteString dataToken, int weightBytes) {}
+
+    private final Catalog catalog;
+    private final Listings listings;
+    private final Layouts layouts;
+    private final long maxDeleteBytes;
+    private final Cache<Key, Deletes> deletes;
+
+    public ScanPlanner(Catalog catalog, Listings listings, Layouts layouts, long cacheBytes) {
+        this.catalog = catalog;
+        this.listings = listings;
+        this.layouts = layouts;
+        this.maxDeleteBytes = cacheBytes;
+        this.deletes = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes)
+                .weigher((Key _, Deletes found) -> found.weightBytes())
+                .build();
+    }
+
+    /** Holds the snapshot, as reading its manifest list would. */
+    public PlanPage plan(TableRef table, PlanTableScanRequest request) {
+        if (request.startSnapshotId() != null) {
+            throw Failure.UNSUPPORTED.because("planning an incremental scan is not supported: read the manifests");
+        }
+        Listing listing = listings.of(table.id(), catalog.tables().describe(table));
+        Optional<ListedSnapshot> snapshot = request.snapshotId() == null
+                ? listing.ref(SnapshotRef.MAIN_BRANCH)
+                : Optional.of(listing.snapshotShownAs(request.snapshotId())
+                        .orElseThrow(
+                                () -> Failure.INVALID.because("Cannot find snapshot with ID " + request.snapshotId())));
+        if (snapshot.isEmpty()) {
+            return new PlanPage(List.of(), Map.of(), "true", Optional.empty());
+        }
+        TableLayout layout = layouts.of(
+                table.id(),
+                catalog.pins().hold(table, OptionalLong.of(snapshot.get().id())).getDefinition());
+        Schema schema = request.useSnapshotSchema()
+                ? SchemaParser.fromJson(listing.schemas().get(snapshot.get().schemaId()))
+                : layout.schema();
+        PlanTask task = Refusals.checked("scan", () -> describe(request, schema, layout.schema()))
+                .setTableUuid(table.id().toString())
+                .setSnapshotId(snapshot.get().id())
+                .build();
+        return page(table.id(), layout, task);
+    }
+
+    /** @param tables gives the caller's table with a UUID. A plan outlives a rename or drop, as its hold does. */
+    public PlanPage more(String planTask, Function<String, Optional<TableId>> tables) {
+        PlanTask task;
+        try {
+            task = PlanTask.parseFrom(Base64.getUrlDecoder().decode(planTask));
+        } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
+            throw Failure.INVALID.because("the plan-task is not one that a plan returned");
+        }
+        TableId table = tables.apply(task.getTableUuid())
+                .orElseThrow(() -> Failure.NOT_FOUND.because("the plan-task does not exist"));
+        // The client could have changed it, and it is copied into the reply.
+        Refusals.check("plan-task", () -> ExpressionParser.fromJson(bounded(task.getResidualJson())));
+        return page(
+                table,
+                layouts.of(
+                        table, catalog.tables().describe(TableRef.byId(table)).getDefinition()),
+                task);
+    }
+
+    private static PlanTask.Builder describe(PlanTableScanRequest request, Schema schema, Schema current) {
+        Expression filter = Objects.requireNonNullElse(request.filter(), Expressions.alwaysTrue());
+        Binder.bind(schema.asStruct(), filter, request.caseSensitive());
+        Function<String, NestedField> columns = name -> requireNonNull(
+                request.caseSensitive() ? schema.findField(name) : schema.caseInsensitiveFindField(name),
+                "no column " + name);
+        return PlanTask.newBuilder()
+                .setResidualJson(bounded(ExpressionParser.toJson(filter)))
+                .setFilterJson(ExpressionParser.toJson(ScanFilters.forPruning(filter, columns, current)))
+                .addAllStatisticsFieldIds(Objects.requireNonNullElse(request.statsFields(), List.<String>of()).stream()
+                        .map(name -> columns.apply(name).fieldId())
+                        .toList());
+    }
+
+    private static String bounded(String filterJson) {
+        if (filterJson.length() > MAX_FILTER_CHARS) {
+            throw Failure.TOO_LARGE.because("a scan's filter has at most " + MAX_FILTER_CHARS + " characters");
+        }
+        return filterJson;
+    }
+
+    private PlanPage page(TableId table, TableLayout layout, PlanTask task) {
+        FileScan.Builder scan = FileScan.newBuilder()
+                .setSnapshotId(task.getSnapshotId())
+                .setFilterJson(task.getFilterJson())
+                .setLimit(PAGE_FILES);
+        Key key = new Key(table, task.getSnapshotId(), task.getFilterJson());
+        Deletes found = deletes.getIfPresent(key);
+        if (found == null) {
+            found = findDeletes(table, layout, scan.clone());
+            deletes.put(key, found);
+        }
+        scan.setPageToken(task.getPageToken().isEmpty() ? found.dataToken() : task.getPageToken())
+                .setLimit(Math.min(
+                        PAGE_FILES, MAX_PAGE_BYTES / task.getResidualJson().length()));
+        FilePage page = catalog.tables().files(TableRef.byId(table), scan.build());
+        Set<Integer> wanted = Set.copyOf(task.getStatisticsFieldIdsList());
+        List<PlanPage.Task> tasks = new ArrayList<>();
+        for (FileEntry entry : page.getFilesList()) {
+            if (entry.getKind() == FileKind.DATA) {
+                DataFile file = FileEntries.toDataFile(table, layout, entry);
+                tasks.add(new PlanPage.Task(
+                        wanted.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(wanted),
+                        List.of(found.index().apply(entry.getDataSequenceNumber(), file))));
+            }
+        }
+        Optional<String> rest = Optional.of(page.getNextPageToken())
+                .filter(token -> !token.isEmpty())
+                .map(token -> Base64.getUrlEncoder()
+                        .encodeToString(
+                                task.toBuilder().setPageToken(token).build().toByteArray()));
+        return new PlanPage(tasks, layout.specs(), task.getResidualJson(), rest);
+    }
+
+    private Deletes findDeletes(TableId table, TableLayout layout, FileScan.Builder scan) {
+        List<DeleteFile> files = new ArrayList<>();
+        long bytes = (long) OBJECT_BYTES + scan.getFilterJson().length();
+        while (true) {
+            FilePage page = catalog.tables().files(TableRef.byId(table), scan.build());
+            for (FileEntry entry : page.getFilesList()) {
+                if (entry.getKind() != FileKind.DATA) {
+                    DeleteFile file = FileEntries.toDeleteFile(table, layout, entry);
+                    files.add(CoreInternals.withSequenceNumber(file, entry.getDataSequenceNumber()));
+                    bytes += (long) OBJECT_BYTES * (1 + entry.getColumnsCount()) + entry.getSerializedSize();
+                }
+            }
+            if (bytes > maxDeleteBytes) {
+                throw Failure.TOO_LARGE.because("the scan has too many delete files to plan here: read the manifests");
+            }
+            if (page.getNextPageToken().isEmpty()
+                    || page.getFilesList().stream().anyMatch(entry -> entry.getKind() == FileKind.DATA)) {
+                return new Deletes(
+                        CoreInternals.indexDeletes(
+                                files, layout.specs(), Map.of(layout.schema().schemaId(), layout.schema())),
+                        scan.getPageToken(),
+                        Ints.saturatedCast(bytes));
+            }
+            scan.setPageToken(page.getNextPageToken());
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.tallyhouse.iceberg.render;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.StoreInputFile;
+import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.iceberg.CoreInternals;
+
+/** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
+public final class ManifestLists {
+    static final String NAME = "list";
+
+    private static final int LARGE_RENDERINGS = 4;
+    private static final int ANCHOR_DISTANCE = 16;
+
+    private record Key(TableId table, long snapshotId) {}
+
+    private final Catalog catalog;
+    private final Renderings renderings;
+    private final Layouts layouts;
+    private final AsyncCache<Key, ManifestList> cache;
+    private final Semaphore largeRenderings = new Semaphore(LARGE_RENDERINGS, true);
+
+    public ManifestLists(Catalog catalog, Renderings renderings, Layouts layouts, long cacheBytes) {
+        this.catalog = catalog;
+        this.renderings = renderings;
+        this.layouts = layouts;
+        this.cache = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes)
+                .weigher((Key _, ManifestList list) -> list.weightBytes())
+                .buildAsync();
+    }
+
+    /** The rendering goes on even if the caller stops waiting. */
+    public CompletableFuture<ManifestList> start(TableId table, Definition definition, long snapshotId) {
+        return cache.get(
+                new Key(table, snapshotId),
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> find(table, definition, snapshotId), Thread::startVirtualThread));
+    }
+
+    public ManifestList of(TableId table, Definition definition, long snapshotId) {
+        return Futures.await(start(table, definition, snapshotId));
+    }
+
+    /**
+     * Clients walk history backwards, and a rendering builds only on an earlier one. So on the way to an old snapshot
+     * this renders some at halving distances, which makes a walk over n snapshots cost n log n files instead of n².
+     */
+    public ManifestList ofAnyAge(TableId table, TableDescription now, long snapshotId) {
+        long floor = Math.max(1, now.getHead().getFloor());
+        if (snapshotId < now.getHead().getSnapshotId()
+                && snapshotId > floor
+                && cached(table, snapshotId).isEmpty()) {
+            long from = catalog.tables()
+                    .latestRendering(table, NAME, snapshotId)
+                    .map(Rendering::getSnapshotId)
+                    .orElse(0L);
+            if (from < floor) {
+                from = floor;
+                anchor(table, from);
+            }
+            while (snapshotId - from > ANCHOR_DISTANCE) {
+                from += (snapshotId - from) / 2;
+                anchor(table, from);
+            }
+        }
+        return of(table, now.getDefinition(), snapshotId);
+    }
+
+    /** Empty if the snapshot can get no new hold. */
+    public Optional<TableDescription> tryHold(TableId table, long snapshotId) {
+        try {
+            return Optional.of(catalog.pins().hold(TableRef.byId(table), OptionalLong.of(snapshotId)));
+        } catch (RequestException failure) {
+            if (Refusals.isGone(failure)) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
+    }
+
+    private void anchor(TableId table, long snapshotId) {
+        tryHold(table, snapshotId).ifPresent(now -> of(table, now.getDefinition(), snapshotId));
+    }
+
+    private ManifestList find(TableId table, Definition definition, long snapshotId) {
+        Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
+        if (latest.isPresent() && latest.get().getSnapshotId() == snapshotId) {
+            return read(snapshotId, Renderings.object(table, latest.get()));
+        }
+        Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(table), snapshotId);
+        TableLayout layout = layouts.of(table, definition);
+        try {
+            return render(
+                    table,
+                    layout,
+                    snapshot,
+                    latest.map(base -> cached(table, base.getSnapshotId())
+                            .orElseGet(() -> read(base.getSnapshotId(), Renderings.object(table, base)))));
+        } catch (RequestException failure) {
+            boolean baseWentAway = Refusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
+            if (latest.isEmpty() || !baseWentAway) {
+                throw failure;
+            }
+            return render(table, layout, snapshot, Optional.empty());
+        }
+    }
+
+    private ManifestList render(TableId table, TableLayout layout, Snapshot snapshot, Optional<ManifestList> base) {
+        try (Changes changes = new Changes(catalog.tables(), table, largeRenderings)) {
+            SnapshotRenderer renderer = new SnapshotRenderer(renderings, table, layout, snapshot, changes);
+            StoreOutputFile list = renderings.newFile(table, "list-" + snapshot.getId(), ".avro");
+            StoredObject winner = renderer.render(base, list);
+            return winner.equals(list.object())
+                    ? new ManifestList(snapshot.getId(), winner, renderer.manifests())
+                    : read(snapshot.getId(), winner);
+        }
+    }
+
+    private Optional<ManifestList> cached(TableId table, long snapshotId) {
+        return Optional.ofNullable(cache.synchronous().getIfPresent(new Key(table, snapshotId)));
+    }
+
+    private ManifestList read(long snapshotId, StoredObject list) {
+        return new ManifestList(snapshotId, list, CoreInternals.readList(new StoreInputFile(renderings.store(), list)));
+    }
+}

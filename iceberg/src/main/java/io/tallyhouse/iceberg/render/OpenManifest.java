@@ -1,0 +1,82 @@
+package io.tallyhouse.iceberg.render;
+
+import io.tallyhouse.iceberg.metadata.SnapshotIds;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.CoreInternals.LiveEntry;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
+
+/** A manifest that is being written for one snapshot. */
+final class OpenManifest<F extends ContentFile<F>> {
+    private static final int MAX_FILES = 2 * Tiers.FULL_FILES;
+
+    private final Class<F> fileType;
+    private final ManifestWriter<F> writer;
+    private final StoreOutputFile output;
+    private int files;
+
+    private OpenManifest(Class<F> fileType, ManifestWriter<F> writer, StoreOutputFile output) {
+        this.fileType = fileType;
+        this.writer = writer;
+        this.output = output;
+    }
+
+    static OpenManifest<?> of(ManifestContent content, PartitionSpec spec, StoreOutputFile output, long shownId) {
+        return content == ManifestContent.DATA
+                ? new OpenManifest<>(DataFile.class, ManifestFiles.write(2, spec, output, shownId), output)
+                : new OpenManifest<>(
+                        DeleteFile.class, ManifestFiles.writeDeleteManifest(2, spec, output, shownId), output);
+    }
+
+    void added(ContentFile<?> file, FileEntry entry) {
+        writer.add(counted(file), entry.getDataSequenceNumber());
+    }
+
+    void existing(ContentFile<?> file, FileEntry entry) {
+        long addedBy = SnapshotIds.shown(entry.getAddedSnapshot(), entry.getAddedAlias());
+        writer.existing(counted(file), addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+    }
+
+    void existing(LiveEntry entry) {
+        ContentFile<?> file = entry.file();
+        writer.existing(counted(file), entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber());
+    }
+
+    void deleted(ContentFile<?> file, FileEntry entry) {
+        writer.delete(counted(file), entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+    }
+
+    boolean isFull() {
+        return files >= MAX_FILES || writer.length() >= 2 * Tiers.FULL_BYTES;
+    }
+
+    ManifestFile finish(long snapshotId) {
+        try {
+            writer.close();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        return CoreInternals.committed(writer.toManifestFile(), snapshotId);
+    }
+
+    /** Call after {@link #finish}. */
+    StoredObject object() {
+        return output.object();
+    }
+
+    private F counted(ContentFile<?> file) {
+        files++;
+        return fileType.cast(file);
+    }
+}

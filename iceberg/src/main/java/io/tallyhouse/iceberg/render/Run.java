@@ -1,0 +1,44 @@
+package io.tallyhouse.iceberg.render;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.ManifestFile;
+
+/**
+ * A rendered manifest: the files of one shelf from a position up to the next manifest's. Its name holds that position,
+ * so a removed file's manifest is found without reading any.
+ *
+ * @param removedPaths those of its files that the snapshot being rendered no longer has
+ */
+record Run(ManifestFile manifest, Position start, Set<String> removedPaths) {
+    private static final Pattern NAME = Pattern.compile("/m-([0-9]+)-([0-9]+)-[^/]*$");
+
+    static Run of(ManifestFile manifest) {
+        Matcher name = NAME.matcher(manifest.path());
+        if (!name.find()) {
+            throw new IllegalStateException("not a rendered manifest: " + manifest.path());
+        }
+        return new Run(
+                manifest,
+                new Position(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))),
+                new HashSet<>());
+    }
+
+    static String namePrefix(Position start) {
+        return "m-" + start.snapshotId() + "-" + start.ordinal();
+    }
+
+    static int liveFiles(ManifestFile manifest) {
+        return manifest.addedFilesCount() + manifest.existingFilesCount();
+    }
+
+    int remainingFiles() {
+        return liveFiles(manifest) - removedPaths.size();
+    }
+
+    long remainingBytes() {
+        return manifest.length() * remainingFiles() / liveFiles(manifest);
+    }
+}

@@ -1,0 +1,190 @@
+package io.tallyhouse.iceberg.render;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhouse.iceberg.metadata.SnapshotIds;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.ChangeScan;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.store.TableFileIO;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.ManifestFile;
+
+/**
+ * Renders one snapshot from an earlier one's manifests and the changes since.
+ *
+ * <p>Only the rendering of the snapshot that added a file marks it as added, and only one rendering of a snapshot is
+ * kept. So an incremental read meets each file once, in whatever order snapshots were rendered.
+ */
+final class SnapshotRenderer {
+    /** Past this many, starting afresh takes less memory than remembering which files to leave out. */
+    private static final int MAX_REMOVALS = 200_000;
+
+    private final Renderings renderings;
+    private final TableId table;
+    private final TableLayout layout;
+    private final Snapshot snapshot;
+    private final Changes changes;
+
+    private final List<ManifestFile> manifests = new ArrayList<>();
+    private final List<StoredObject> written = new ArrayList<>();
+    private final List<String> reusedPaths = new ArrayList<>();
+    private final Map<Shelf, OpenManifest<?>> open = new HashMap<>();
+    private int removals;
+
+    SnapshotRenderer(Renderings renderings, TableId table, TableLayout layout, Snapshot snapshot, Changes changes) {
+        this.renderings = renderings;
+        this.table = table;
+        this.layout = layout;
+        this.snapshot = snapshot;
+        this.changes = changes;
+    }
+
+    /** Returns the list's object, which is another node's if that one was first. */
+    StoredObject render(Optional<ManifestList> base, StoreOutputFile list) {
+        boolean continues = !snapshot.getView().getReplacesTable();
+        long baseId = continues && base.isPresent() && carryOver(base.get())
+                ? base.get().snapshotId()
+                : 0;
+        writeAdditions(baseId);
+        if (continues && removesFiles()) {
+            changes.forEach(
+                    ChangeScan.Direction.REMOVED,
+                    snapshot.getId() - 1,
+                    snapshot.getId(),
+                    entry -> openFor(entry).deleted(FileEntries.toContentFile(table, layout, entry), entry));
+            finishOpen();
+        }
+        requireWhole();
+        CoreInternals.writeList(
+                list, SnapshotIds.shown(snapshot), SnapshotIds.shownParent(snapshot), snapshot.getId(), manifests());
+        return renderings.record(table, snapshot.getId(), ManifestLists.NAME, list.object(), written, reusedPaths);
+    }
+
+    /** Newest first, as Iceberg's writers order them. */
+    List<ManifestFile> manifests() {
+        return List.copyOf(manifests.reversed());
+    }
+
+    private boolean carryOver(ManifestList base) {
+        Map<Shelf, NavigableMap<Position, Run>> shelves = new HashMap<>();
+        for (ManifestFile manifest : base.manifests()) {
+            if (Run.liveFiles(manifest) > 0) {
+                Run run = Run.of(manifest);
+                shelves.computeIfAbsent(Shelf.of(manifest), _ -> new TreeMap<>())
+                        .put(run.start(), run);
+            }
+        }
+        boolean nothingRemoved = base.snapshotId() == snapshot.getId() - 1 && !removesFiles();
+        if (!nothingRemoved
+                && !changes.visit(
+                        ChangeScan.Direction.REMOVED,
+                        base.snapshotId(),
+                        snapshot.getId(),
+                        entry -> entry.getAddedSnapshot() > base.snapshotId() || strikeOut(shelves, entry))) {
+            return false;
+        }
+        shelves.values().forEach(runs -> Tiers.plan(runs.values()).forEach(this::keep));
+        return true;
+    }
+
+    private boolean strikeOut(Map<Shelf, NavigableMap<Position, Run>> shelves, FileEntry removed) {
+        Run run = requireNonNull(shelves.get(Shelf.of(removed)))
+                .floorEntry(Position.of(removed))
+                .getValue();
+        run.removedPaths().add(TablePaths.uri(table, removed.getPath()));
+        return ++removals <= MAX_REMOVALS;
+    }
+
+    private void keep(List<Run> runs) {
+        Run first = runs.getFirst();
+        if (runs.size() == 1 && first.removedPaths().isEmpty()) {
+            manifests.add(first.manifest());
+            reusedPaths.add(
+                    first.manifest().path().substring(TablePaths.uri(table, "").length()));
+            return;
+        }
+        Shelf shelf = Shelf.of(first.manifest());
+        OpenManifest<?> merged = start(shelf, first.start());
+        TableFileIO io = new TableFileIO(renderings.store(), table);
+        for (Run run : runs) {
+            CoreInternals.forEachLive(
+                    run.manifest(), io.newInputFile(run.manifest().path()), layout.spec(shelf.specId()), entry -> {
+                        if (!run.removedPaths().contains(entry.file().location())) {
+                            merged.existing(entry);
+                        }
+                    });
+        }
+        finish(merged);
+    }
+
+    private void writeAdditions(long baseId) {
+        changes.forEach(ChangeScan.Direction.ADDED, baseId, snapshot.getId(), entry -> {
+            if (entry.getRemovedSnapshot() != 0 && entry.getRemovedSnapshot() <= snapshot.getId()) {
+                return;
+            }
+            ContentFile<?> file = FileEntries.toContentFile(table, layout, entry);
+            if (entry.getAddedSnapshot() == snapshot.getId()) {
+                openFor(entry).added(file, entry);
+            } else {
+                openFor(entry).existing(file, entry);
+            }
+        });
+        finishOpen();
+    }
+
+    /** The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count. */
+    private void requireWhole() {
+        long files = manifests.stream().mapToLong(Run::liveFiles).sum();
+        if (files != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
+            throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
+        }
+    }
+
+    private boolean removesFiles() {
+        return snapshot.getRemoved().getDataFiles() + snapshot.getRemoved().getDeleteFiles() > 0;
+    }
+
+    private OpenManifest<?> openFor(FileEntry entry) {
+        Shelf shelf = Shelf.of(entry);
+        OpenManifest<?> manifest = open.get(shelf);
+        if (manifest == null || manifest.isFull()) {
+            if (manifest != null) {
+                finish(manifest);
+            }
+            manifest = start(shelf, Position.of(entry));
+            open.put(shelf, manifest);
+        }
+        return manifest;
+    }
+
+    private OpenManifest<?> start(Shelf shelf, Position start) {
+        StoreOutputFile file = renderings.newFile(table, Run.namePrefix(start), ".avro");
+        return OpenManifest.of(shelf.content(), layout.spec(shelf.specId()), file, SnapshotIds.shown(snapshot));
+    }
+
+    private void finishOpen() {
+        open.values().forEach(this::finish);
+        open.clear();
+    }
+
+    private void finish(OpenManifest<?> manifest) {
+        manifests.add(manifest.finish(snapshot.getId()));
+        written.add(manifest.object());
+    }
+}

@@ -1,0 +1,106 @@
+package io.tallyhouse.iceberg.view;
+
+import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.DefinitionView;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.rest.requests.CreateViewRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+
+/** Iceberg views. A view's definition holds its metadata as one document, which Iceberg keeps to a few versions. */
+public final class Views {
+    private static final int MAX_ATTEMPTS = 5;
+
+    private final Catalog catalog;
+
+    public Views(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Nothing is stored at a view's location, so the client may choose it. */
+    public static DefinitionChange first(TableId view, CreateViewRequest request) {
+        ViewMetadata metadata = Refusals.checked(
+                "view",
+                () -> ViewMetadata.builder()
+                        .assignUUID(view.toString())
+                        .setLocation(Objects.requireNonNullElse(request.location(), view.location()))
+                        .setProperties(request.properties())
+                        .setCurrentVersion(request.viewVersion(), request.schema())
+                        .build());
+        DefinitionChange blank =
+                Definitions.first(new Schema(), PartitionSpec.unpartitioned(), SortOrder.unsorted(), Map.of());
+        return blank.toBuilder().setNext(with(blank.getNext(), metadata)).build();
+    }
+
+    public static ViewMetadata metadata(TableId view, Definition definition) {
+        String location = TablePaths.uri(view, new TableVersion(0, definition.getVersion(), 0).path());
+        return ViewMetadataParser.fromJson(location, definition.getView().getViewJson());
+    }
+
+    public ViewMetadata load(TableRef view) {
+        return metadata(view.id(), catalog.tables().describe(view).getDefinition());
+    }
+
+    public void commit(TableRef view, UpdateTableRequest request, Optional<RequestKey> key) {
+        List<RequestKey> keys = key.stream().toList();
+        for (int attempt = 1; ; attempt++) {
+            Definition definition = catalog.tables().describe(view).getDefinition();
+            if (key.isPresent()
+                    && catalog.commits().firstAnswer(view.id(), keys).isPresent()) {
+                return;
+            }
+            ViewMetadata next = updated(view.id(), definition, request);
+            try {
+                catalog.commits()
+                        .commit(
+                                view,
+                                Commit.newBuilder()
+                                        .setDefinitionVersion(definition.getVersion())
+                                        .setDefinitionChange(
+                                                DefinitionChange.newBuilder().setNext(with(definition, next)))
+                                        .addAllKeys(keys)
+                                        .build());
+                return;
+            } catch (RequestException refusal) {
+                if (refusal.failure() != Failure.CONFLICT || attempt == MAX_ATTEMPTS) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
+    private static ViewMetadata updated(TableId view, Definition definition, UpdateTableRequest request) {
+        ViewMetadata base = metadata(view, definition);
+        return Refusals.checked("view change", () -> {
+            request.requirements().forEach(requirement -> requirement.validate(base));
+            ViewMetadata.Builder next = ViewMetadata.buildFrom(base);
+            request.updates().forEach(update -> update.applyTo(next));
+            return next.build();
+        });
+    }
+
+    private static Definition with(Definition definition, ViewMetadata metadata) {
+        return definition.toBuilder()
+                .setView(DefinitionView.newBuilder().setViewJson(ViewMetadataParser.toJson(metadata)))
+                .build();
+    }
+}

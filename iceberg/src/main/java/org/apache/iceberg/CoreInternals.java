@@ -1,0 +1,100 @@
+package org.apache.iceberg;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.apache.iceberg.encryption.PlaintextEncryptionManager;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The few parts of iceberg-core that a catalog which writes manifests needs and that are not public. This class sits
+ * in Iceberg's package to reach them, so that an upgrade that moves one fails here, at compile time.
+ */
+public final class CoreInternals {
+    /** A live file of a manifest, with inherited values filled in. It is valid only during the call that gets it. */
+    public record LiveEntry(ContentFile<?> file, long snapshotId) {}
+
+    private CoreInternals() {}
+
+    public static List<ManifestFile> readList(InputFile list) {
+        return ManifestLists.read(list);
+    }
+
+    public static void writeList(
+            OutputFile list,
+            long snapshotId,
+            @Nullable Long parentId,
+            long sequenceNumber,
+            List<ManifestFile> manifests) {
+        try (ManifestListWriter writer = ManifestLists.write(
+                2, list, PlaintextEncryptionManager.instance(), snapshotId, parentId, sequenceNumber, null)) {
+            writer.addAll(manifests);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    /** A newly written manifest, as the list of the snapshot that added it describes it. */
+    public static ManifestFile committed(ManifestFile written, long sequenceNumber) {
+        return new GenericManifestFile(
+                written.path(),
+                written.length(),
+                written.partitionSpecId(),
+                written.content(),
+                sequenceNumber,
+                written.minSequenceNumber() == ManifestWriter.UNASSIGNED_SEQ
+                        ? sequenceNumber
+                        : written.minSequenceNumber(),
+                written.snapshotId(),
+                written.partitions(),
+                null,
+                written.addedFilesCount(),
+                written.addedRowsCount(),
+                written.existingFilesCount(),
+                written.existingRowsCount(),
+                written.deletedFilesCount(),
+                written.deletedRowsCount(),
+                null);
+    }
+
+    public static void forEachLive(
+            ManifestFile manifest, InputFile content, PartitionSpec spec, Consumer<LiveEntry> action) {
+        try (ManifestReader<?> reader = new ManifestReader<>(
+                content,
+                spec.specId(),
+                Map.of(spec.specId(), spec),
+                InheritableMetadataFactory.fromManifest(manifest),
+                manifest.content() == ManifestContent.DATA
+                        ? ManifestReader.FileType.DATA_FILES
+                        : ManifestReader.FileType.DELETE_FILES)) {
+            for (ManifestEntry<?> entry : reader.liveEntries()) {
+                action.accept(new LiveEntry(entry.file(), entry.snapshotId()));
+            }
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    public static PartitionSpec bindUnchecked(UnboundPartitionSpec spec, Schema schema) {
+        return spec.bindUnchecked(schema);
+    }
+
+    public static DeleteFile withSequenceNumber(DeleteFile file, long dataSequenceNumber) {
+        ((BaseFile<?>) file).setDataSequenceNumber(dataSequenceNumber);
+        return file;
+    }
+
+    /** Gives the deletes that apply to a data file with a data sequence number. */
+    public static BiFunction<Long, DataFile, DeleteFile[]> indexDeletes(
+            List<DeleteFile> deletes, Map<Integer, PartitionSpec> specs, Map<Integer, Schema> schemas) {
+        return DeleteFileIndex.builderFor(deletes)
+                .specsById(specs)
+                .schemasById(schemas)
+                .build()::forDataFile;
+    }
+}
