@@ -15,7 +15,9 @@ import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.Gateway;
 import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
+import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
+import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
@@ -76,6 +78,7 @@ final class Node implements AutoCloseable {
         StoreService store =
                 own(StoreService.start(directory.part("store"), transport, cluster, settings, clock, metrics));
         if (vouched) {
+            store.vouch();
             cluster.vouch();
         }
         serve(cluster, replication.groups(), store);
@@ -101,14 +104,9 @@ final class Node implements AutoCloseable {
         }
 
         SignedCredentials credentials = new SignedCredentials(config.secret());
+        IcebergService iceberg = new IcebergService(catalog, objects, settings);
         own(S3Server.start(
-                config.s3ListenAddress(),
-                objects,
-                (_, _) -> java.util.Optional.empty(),
-                credentials,
-                settings,
-                clock,
-                metrics));
+                config.s3ListenAddress(), objects, iceberg.renderedObjects(), credentials, settings, clock, metrics));
         Backend backend = new Backend(
                 catalog,
                 home,
@@ -119,7 +117,7 @@ final class Node implements AutoCloseable {
                 backend,
                 new NodeView(cluster, groups, store::isCaughtUp, cluster::status, metrics::scrape),
                 new Gateway.Secrets(config.secret(), config.adminToken()),
-                List.of(new AuditRoutes(new Audit(catalog, objects, clock)::page)),
+                List.of(new IcebergRoutes(backend, iceberg), new AuditRoutes(new Audit(catalog, objects, clock)::page)),
                 settings,
                 metrics));
     }

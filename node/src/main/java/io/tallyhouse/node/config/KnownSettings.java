@@ -5,6 +5,7 @@ import io.tallyhouse.catalog.home.HomeSettings;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.cluster.ClusterSettings;
 import io.tallyhouse.gateway.GatewaySettings;
+import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
@@ -29,6 +30,7 @@ public final class KnownSettings {
                     TableSettings.ALL,
                     HomeSettings.ALL,
                     GatewaySettings.ALL,
+                    IcebergSettings.ALL,
                     WorkerSettings.ALL)
             .flatMap(List::stream)
             .distinct()
