@@ -60,11 +60,12 @@ final class ShardGauges {
         }
     }
 
+    static Census census(ShardClient shards, int shard) {
+        return shards.read(query(wholeShard(shard)).setCensus(Nothing.getDefaultInstance())).getCensus();
+    }
+
     void refresh(List<Integer> led) {
-        censuses = led.stream()
-                .map(shard -> shards.read(query(wholeShard(shard)).setCensus(Nothing.getDefaultInstance()))
-                        .getCensus())
-                .toList();
+        censuses = led.stream().map(shard -> census(shards, shard)).toList();
         backlogs = Maps.toMap(
                 QUEUES,
                 queue -> led.stream()

@@ -1,5 +1,7 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.table.proto.Census;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -105,6 +107,10 @@ public final class MemoryCatalog {
         for (int steps = 0; tidyOnce(); steps++) {
             assertThat(steps).as("steps of tidying without end").isLessThan(1_000_000);
         }
+    }
+
+    public Census census(int shard) {
+        return ShardGauges.census(shards.client(), shard);
     }
 
     /** How many rows mention the table, in its own range or in the shard's queues. */

@@ -29,13 +29,13 @@ final class Censuses {
         Head head = table.getHead();
         long firstStored = Math.max(1, table.getPurgedBelow());
         long firstRetained = table.hasTombstone() ? head.getSnapshotId() + 1 : Math.max(1, head.getFloor());
-        if (table.hasTombstone()) {
-            census.setDroppedTables(census.getDroppedTables() + sign);
-        } else {
-            long liveFiles = head.getTotals().getDataFiles() + head.getTotals().getDeleteFiles();
-            census.setTables(census.getTables() + sign).setLiveFiles(census.getLiveFiles() + sign * liveFiles);
-        }
-        census.setRetainedSnapshots(census.getRetainedSnapshots() + sign * (head.getSnapshotId() + 1 - firstRetained))
+        int dropped = table.hasTombstone() ? sign : 0;
+        int present = sign - dropped;
+        long files = head.getTotals().getDataFiles() + head.getTotals().getDeleteFiles();
+        census.setTables(census.getTables() + present)
+                .setDroppedTables(census.getDroppedTables() + dropped)
+                .setLiveFiles(census.getLiveFiles() + present * files)
+                .setRetainedSnapshots(census.getRetainedSnapshots() + sign * (head.getSnapshotId() + 1 - firstRetained))
                 .setExpiredSnapshots(census.getExpiredSnapshots() + sign * (firstRetained - firstStored))
                 .setHeldSnapshots(census.getHeldSnapshots() + sign * table.getHeldSnapshots())
                 .setRemovedFiles(census.getRemovedFiles() + sign * table.getRemovedFiles())

@@ -1,0 +1,133 @@
+package io.tallyhouse.catalog.table;
+
+import java.util.List;
+import io.tallyhouse.replication.MemoryRows;
+import org.apache.iceberg.Schema;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.junit.jupiter.api.Test;
+import org.apache.iceberg.PartitionSpec;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Commit;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.SortOrder;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import java.util.stream.IntStream;
+import io.tallyhouse.model.Settings;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.tallyhouse.catalog.table.EventsTable.draft;
+import static io.tallyhouse.catalog.table.EventsTable.key;
+
+/** The rule that every change must keep: a request costs what it changes or returns. */
+final class CommitCostTest {
+    private static final int MANY = 100_000;
+    private static final Map<String, String> KEEP_ALL = EventsTable.keepingLast(1_000_000);
+
+    /** Past 16,384, so that counters take three bytes in both tables that are compared. */
+    private static final int FEW = 17_000;
+
+    @Test
+    void otherTablesDoNotChangeWhatACommitCosts() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        appendMany(table, 200);
+        MemoryRows.Cost alone = costOfCommit(table, "a");
+
+        DefinitionChange wide = wideDefinition();
+        for (int each = 0; each < MANY; each++) {
+            table.memory.createTable(1 + each % 3, wide);
+            table.memory.drop(table.memory.createTable(1 + each % 3, wide).id());
+        }
+        MemoryRows.Cost crowded = costOfCommit(table, "b");
+
+        assertThat(crowded).isEqualTo(alone);
+        assertThat(alone.seeks()).isZero();
+        assertThat(alone.keysRead()).isLessThanOrEqualTo(6);
+        assertThat(alone.keysWritten()).isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void aTablesHistoryDoesNotChangeWhatACommitCosts() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        appendMany(table, FEW);
+        MemoryRows.Cost young = costOfCommit(table, "a");
+
+        appendMany(table, MANY - FEW);
+
+        assertThat(costOfCommit(table, "b")).isEqualTo(young);
+    }
+
+    @Test
+    void aDropCostsTheSameWhateverTheTableHolds() {
+        MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
+        EventsTable small = new EventsTable(memory, KEEP_ALL);
+        EventsTable large = new EventsTable(memory, KEEP_ALL);
+        appendMany(small, 2);
+        appendMany(large, 5_000);
+
+        MemoryRows.Cost ofSmall = costOf(small, () -> memory.drop(small.id));
+        MemoryRows.Cost ofLarge = costOf(large, () -> memory.drop(large.id));
+
+        assertThat(ofLarge.keysRead()).isEqualTo(ofSmall.keysRead());
+        assertThat(ofLarge.keysWritten()).isEqualTo(ofSmall.keysWritten());
+        assertThat(ofLarge.seeks()).isZero();
+    }
+
+    @Test
+    void listingRecentDaysSkipsOldDaysAndRemovedFiles() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        for (int day = 0; day < 2_000; day++) {
+            table.append(table.data("day-" + day, day, 0, 9));
+            long head = table.append(table.data("gone-" + day, 1_999, 0, 9));
+            table.commitAfterReading(head, draft(Operation.DELETE, List.of(), "gone-" + day));
+        }
+        String lastDays = ExpressionParser.toJson(Expressions.greaterThanOrEqual("day", 1_997));
+
+        MemoryRows.Cost cost = costOf(table, () -> assertThat(table.files(FileScan.newBuilder().setFilterJson(lastDays))).hasSize(3));
+
+        assertThat(cost.keysRead() + cost.seeks()).isLessThan(20);
+    }
+
+    @Test
+    void lookingForDueWorkSkipsIdleTables() {
+        MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
+        EventsTable last = null;
+        for (int each = 0; each < 2_000; each++) {
+            last = new EventsTable(memory, Map.of());
+            appendMany(last, 2);
+        }
+
+        MemoryRows.Cost cost = costOf(last, () -> assertThat(memory.tidyOnce()).isFalse());
+
+        assertThat(cost.keysRead() + cost.seeks()).isLessThan(10);
+    }
+
+    private static MemoryRows.Cost costOfCommit(EventsTable table, String name) {
+        FileEntry file = table.data(name);
+        return costOf(table, () -> table.commit(Commit.newBuilder().addKeys(key(name)).addSnapshots(draft(Operation.APPEND, List.of(file)))));
+    }
+
+    private static MemoryRows.Cost costOf(EventsTable table, Runnable request) {
+        MemoryRows rows = table.memory.groups().rows(1);
+        rows.resetCost();
+        request.run();
+        return rows.cost();
+    }
+
+    private static void appendMany(EventsTable table, int commits) {
+        long first = table.head().getSnapshotId();
+        for (int each = 0; each < commits; each++) {
+            table.append(table.data("file-" + (first + each)));
+        }
+    }
+
+    private static DefinitionChange wideDefinition() {
+        Schema schema = new Schema(IntStream.rangeClosed(1, 70)
+                .mapToObj(id -> Types.NestedField.optional(id, "c" + id, Types.LongType.get()))
+                .toList());
+        return Definitions.first(schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), Map.of());
+    }
+}

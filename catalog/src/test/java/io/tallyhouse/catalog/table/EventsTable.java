@@ -1,0 +1,179 @@
+package io.tallyhouse.catalog.table;
+
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import java.util.ArrayList;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TablePaths;
+import org.apache.iceberg.PartitionSpec;
+import io.tallyhouse.model.catalog.RequestKey;
+import org.apache.iceberg.types.Types;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.TableRef;
+import org.apache.iceberg.Metrics;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.Map;
+import java.util.List;
+import io.tallyhouse.model.catalog.Catalog;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.types.Conversions;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Definition;
+import org.apache.iceberg.DataFile;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Commit;
+import org.apache.iceberg.FileFormat;
+import io.tallyhouse.model.TableId;
+import org.apache.iceberg.PartitionData;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** A table partitioned by day, with shorthand for uploading its files and committing them. */
+final class EventsTable {
+    static final Schema SCHEMA = new Schema(
+            Types.NestedField.optional(1, "day", Types.IntegerType.get()),
+            Types.NestedField.optional(2, "amount", Types.LongType.get()));
+    static final PartitionSpec SPEC = PartitionSpec.builderFor(SCHEMA).identity("day").build();
+
+    final MemoryCatalog memory;
+    final Catalog catalog;
+    final TableId id;
+    TableRef ref;
+
+    EventsTable(Map<String, String> properties) {
+        this(new MemoryCatalog(Settings.DEFAULTS), properties);
+    }
+
+    EventsTable(MemoryCatalog memory, Map<String, String> properties) {
+        this.memory = memory;
+        this.catalog = memory.catalog();
+        this.ref = memory.createTable(SCHEMA, SPEC, properties);
+        this.id = ref.id();
+    }
+
+    static Map<String, String> keepingLast(int snapshots) {
+        return Map.of("history.expire.max-snapshots-to-keep", Integer.toString(snapshots));
+    }
+
+    static SnapshotDraft.Builder draft(Operation operation, List<FileEntry> add, String... remove) {
+        return SnapshotDraft.newBuilder().setOperation(operation).addAllAdd(add).addAllRemove(List.of(remove));
+    }
+
+    static RequestKey key(String text) {
+        return RequestKey.newBuilder().setKey(text).setFingerprint(1).build();
+    }
+
+    static void assertRefused(Failure expected, String messagePart, Runnable request) {
+        assertThatThrownBy(request::run)
+                .isInstanceOfSatisfying(RequestException.class, refused -> assertThat(refused.failure()).isEqualTo(expected))
+                .hasMessageContaining(messagePart);
+    }
+
+    FileEntry data(String path) {
+        return data(path, 1, 0, 9);
+    }
+
+    /** Uploads a file of ten rows, one of them null, whose amounts lie between the bounds. */
+    FileEntry data(String path, int day, long lower, long upper) {
+        PartitionData partition = new PartitionData(SPEC.partitionType());
+        partition.set(0, day);
+        Types.LongType type = Types.LongType.get();
+        memory.store().put(TablePaths.key(id, path), new byte[3]);
+        DataFile file = DataFiles.builder(SPEC)
+                .withPath(TablePaths.uri(id, path))
+                .withFormat(FileFormat.PARQUET)
+                .withPartition(partition)
+                .withFileSizeInBytes(3)
+                .withMetrics(new Metrics(10L, null, Map.of(2, 10L), Map.of(2, 1L), null,
+                        Map.of(2, Conversions.toByteBuffer(type, lower)), Map.of(2, Conversions.toByteBuffer(type, upper))))
+                .build();
+        return FileEntries.of(id, catalog.tables().layout(id, 0), file);
+    }
+
+    /** An empty target leaves unsaid which data files it names. */
+    FileEntry positionDeletes(String path, int day, String target) {
+        return data(path, day, 0, 0).toBuilder().setKind(FileKind.POSITION_DELETES).setReferencedPath(target).clearColumns().build();
+    }
+
+    FileEntry equalityDeletes(String path, int day) {
+        return data(path, day, 0, 0).toBuilder().setKind(FileKind.EQUALITY_DELETES).addEqualityIds(2).build();
+    }
+
+    long append(FileEntry... files) {
+        return commit(Commit.newBuilder().addSnapshots(draft(Operation.APPEND, List.of(files))));
+    }
+
+    long commitAfterReading(long readSnapshot, SnapshotDraft.Builder draft) {
+        return commit(Commit.newBuilder().setReadSnapshotId(readSnapshot).addSnapshots(draft));
+    }
+
+    long commit(Commit.Builder commit) {
+        return catalog.commits().commit(ref, commit.build()).getSnapshotId();
+    }
+
+    void redefine(Consumer<Definition.Builder> change) {
+        Definition.Builder next = catalog.tables().describe(ref).getDefinition().toBuilder();
+        change.accept(next);
+        commit(Commit.newBuilder().setDefinitionVersion(next.getVersion()).setDefinitionChange(DefinitionChange.newBuilder().setNext(next)));
+    }
+
+    Head head() {
+        return catalog.tables().head(TableRef.byId(id));
+    }
+
+    List<FileEntry> files(FileScan.Builder scan) {
+        List<FileEntry> files = new ArrayList<>();
+        do {
+            FilePage page = catalog.tables().files(TableRef.byId(id), scan.build());
+            files.addAll(page.getFilesList());
+            scan.setPageToken(page.getNextPageToken());
+        } while (!scan.getPageToken().isEmpty());
+        return files;
+    }
+
+    List<String> paths(long snapshotId) {
+        return files(FileScan.newBuilder().setSnapshotId(snapshotId)).stream().map(FileEntry::getPath).toList();
+    }
+
+    List<String> storedPaths() {
+        return memory.store().list(id.keyPrefix(), "", Integer.MAX_VALUE).stream().map(object -> TablePaths.pathOfKey(object.key())).toList();
+    }
+
+    /** Does a worker's part of collection, whatever is due, until nothing is. */
+    void collect() {
+        Upkeep upkeep = catalog.upkeep();
+        for (boolean worked = true; worked; ) {
+            memory.tidy();
+            List<TableId> collecting = upkeep.claim(1, Upkeep.Chore.COLLECT, 100, Duration.ofMinutes(1));
+            for (TableId table : collecting) {
+                List<ObjectVersion> doomed = upkeep.doomed(table, 300);
+                memory.store().deleteAll(doomed);
+                upkeep.forget(table, doomed);
+            }
+            List<TableId> sweeping = upkeep.claim(1, Upkeep.Chore.SWEEP, 100, Duration.ofMinutes(1));
+            sweeping.forEach(this::sweep);
+            worked = !collecting.isEmpty() || !sweeping.isEmpty();
+        }
+    }
+
+    private void sweep(TableId table) {
+        Upkeep.Fence fence = catalog.upkeep().raiseFence(table);
+        for (StoredObject object : memory.store().list(table.keyPrefix(), "", Integer.MAX_VALUE)) {
+            if (object.writtenAtMs() < fence.beforeMs() && !catalog.upkeep().unknownKeys(table, List.of(object.key())).isEmpty()) {
+                memory.store().deleteAll(List.of(object.version()));
+            }
+        }
+        catalog.upkeep().finishSweep(table, fence);
+    }
+}

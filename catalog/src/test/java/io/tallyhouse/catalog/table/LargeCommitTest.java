@@ -1,0 +1,89 @@
+package io.tallyhouse.catalog.table;
+
+import java.util.List;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Commits;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tallyhouse.model.Failure;
+import java.util.concurrent.CompletableFuture;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.model.catalog.TableStatistics;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Commit;
+import java.util.stream.IntStream;
+import io.tallyhouse.model.Settings;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.tallyhouse.catalog.table.EventsTable.draft;
+import static io.tallyhouse.catalog.table.EventsTable.key;
+import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+
+import com.google.common.reflect.Reflection;
+
+/** A commit of many files takes many commands, and its sender may die after any of them. */
+final class LargeCommitTest {
+    private static final int FILES = 1_200;
+
+    /** Three parts are staged, checked and written. */
+    private static final int COMMANDS = 9;
+
+    static IntStream commandsBeforeDeath() {
+        return IntStream.range(0, COMMANDS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("commandsBeforeDeath")
+    void readersSeeAllOfItOrNoneAndTheTableGoesOn(int survives) {
+        EventsTable table = new EventsTable(Map.of());
+        table.append(table.data("old"));
+        Commit commit = Commit.newBuilder()
+                .setReadSnapshotId(1)
+                .addKeys(key("large"))
+                .addSnapshots(draft(Operation.OVERWRITE, IntStream.range(0, FILES).mapToObj(each -> table.data("f" + each, each % 7, 0, each)).toList(), "old"))
+                .build();
+        TableStatistics before = table.catalog.tables().statistics(table.ref);
+        boolean begun = survives > 3;
+
+        assertRefused(begun || survives == 3 ? Failure.UNKNOWN : Failure.UNAVAILABLE, "", () -> dyingAfter(survives, table).commit(table.ref, commit));
+        assertThat(table.files(FileScan.newBuilder()).stream().map(FileEntry::getPath)).containsExactly("old");
+        assertThat(table.catalog.tables().statistics(table.ref)).isEqualTo(before);
+
+        if (survives % 2 == 0) {
+            table.memory.advance(Duration.ofMinutes(11));
+            table.memory.tidy();
+            assertThat(table.head().getSnapshotId()).isEqualTo(begun ? 2 : 1);
+        }
+        assertThat(table.append(table.data("next"))).isEqualTo(begun ? 3 : 2);
+        assertThat(table.commit(commit.toBuilder())).isEqualTo(begun ? 2 : 3);
+        assertThat(table.paths(3)).hasSize(FILES + 1).doesNotContain("old").doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aConflictInItsLastPartLeavesNothingBehind() {
+        EventsTable table = new EventsTable(Map.of());
+        List<FileEntry> files = IntStream.range(0, FILES).mapToObj(each -> table.data("f" + each)).toList();
+        table.append(files.getLast());
+        long rows = table.memory.rowsOf(table.id);
+
+        assertRefused(Failure.INVALID, "already added", () -> table.append(files.toArray(FileEntry[]::new)));
+        table.memory.advance(Duration.ofMinutes(11));
+        table.memory.tidy();
+
+        assertThat(table.memory.rowsOf(table.id)).isEqualTo(rows);
+        assertThat(table.append(files.getFirst())).isEqualTo(2);
+    }
+
+    private static Commits dyingAfter(int commands, EventsTable table) {
+        AtomicInteger left = new AtomicInteger(commands);
+        Groups dying = Reflection.newProxy(Groups.class, (proxy, method, arguments) ->
+                method.getName().equals("propose") && left.getAndDecrement() <= 0
+                        ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("died"))
+                        : method.invoke(table.memory.groups(), arguments));
+        return new TableShards(dying, () -> 1, table.memory.store(), Settings.DEFAULTS).catalog().commits();
+    }
+}
