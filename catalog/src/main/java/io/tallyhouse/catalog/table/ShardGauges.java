@@ -61,7 +61,8 @@ final class ShardGauges {
     }
 
     static Census census(ShardClient shards, int shard) {
-        return shards.read(query(wholeShard(shard)).setCensus(Nothing.getDefaultInstance())).getCensus();
+        return shards.read(query(wholeShard(shard)).setCensus(Nothing.getDefaultInstance()))
+                .getCensus();
     }
 
     void refresh(List<Integer> led) {

@@ -1,26 +1,27 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.List;
-import io.tallyhouse.replication.MemoryRows;
-import org.apache.iceberg.Schema;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Operation;
-import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.expressions.ExpressionParser;
-import org.junit.jupiter.api.Test;
-import org.apache.iceberg.PartitionSpec;
-import io.tallyhouse.model.catalog.Definitions;
-import io.tallyhouse.model.catalog.FileScan;
-import io.tallyhouse.model.catalog.Commit;
-import org.apache.iceberg.types.Types;
-import org.apache.iceberg.SortOrder;
-import io.tallyhouse.model.catalog.DefinitionChange;
-import java.util.stream.IntStream;
-import io.tallyhouse.model.Settings;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.replication.MemoryRows;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
 
 /** The rule that every change must keep: a request costs what it changes or returns. */
 final class CommitCostTest {
@@ -86,7 +87,10 @@ final class CommitCostTest {
         }
         String lastDays = ExpressionParser.toJson(Expressions.greaterThanOrEqual("day", 1_997));
 
-        MemoryRows.Cost cost = costOf(table, () -> assertThat(table.files(FileScan.newBuilder().setFilterJson(lastDays))).hasSize(3));
+        MemoryRows.Cost cost = costOf(
+                table,
+                () -> assertThat(table.files(FileScan.newBuilder().setFilterJson(lastDays)))
+                        .hasSize(3));
 
         assertThat(cost.keysRead() + cost.seeks()).isLessThan(20);
     }
@@ -107,7 +111,10 @@ final class CommitCostTest {
 
     private static MemoryRows.Cost costOfCommit(EventsTable table, String name) {
         FileEntry file = table.data(name);
-        return costOf(table, () -> table.commit(Commit.newBuilder().addKeys(key(name)).addSnapshots(draft(Operation.APPEND, List.of(file)))));
+        return costOf(
+                table,
+                () -> table.commit(
+                        Commit.newBuilder().addKeys(key(name)).addSnapshots(draft(Operation.APPEND, List.of(file)))));
     }
 
     private static MemoryRows.Cost costOf(EventsTable table, Runnable request) {

@@ -1,28 +1,28 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.model.catalog.Operation;
-import io.tallyhouse.model.Failure;
-import org.junit.jupiter.api.Test;
-import java.util.OptionalLong;
-import io.tallyhouse.model.catalog.Definitions;
-import io.tallyhouse.model.catalog.FileScan;
-import java.util.UUID;
-import io.tallyhouse.model.catalog.Commit;
-import org.apache.iceberg.SortOrder;
-import io.tallyhouse.model.Settings;
-import java.util.Optional;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
-import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.SortOrder;
+import org.junit.jupiter.api.Test;
 
 final class CommitRulesTest {
     private final EventsTable table = new EventsTable(EventsTable.keepingLast(1));
@@ -30,28 +30,55 @@ final class CommitRulesTest {
     @Test
     void badFilesAreRefusedByNameAndChangeNothing() {
         FileEntry file = table.data("a");
-        assertRefused(Failure.INVALID, "missing", () -> table.append(file.toBuilder().setPath("absent").build()));
-        assertRefused(Failure.INVALID, "size of 3 bytes, not 4", () -> table.append(file.toBuilder().setSizeBytes(4).build()));
+        assertRefused(
+                Failure.INVALID,
+                "missing",
+                () -> table.append(file.toBuilder().setPath("absent").build()));
+        assertRefused(
+                Failure.INVALID,
+                "size of 3 bytes, not 4",
+                () -> table.append(file.toBuilder().setSizeBytes(4).build()));
         assertRefused(Failure.INVALID, "added twice", () -> table.append(file, file));
         assertRefused(Failure.INVALID, "only adds data", () -> table.append(table.equalityDeletes("e", 1)));
-        assertRefused(Failure.INVALID, "not in the table", () -> table.commitAfterReading(0, draft(Operation.DELETE, List.of(), "a")));
+        assertRefused(
+                Failure.INVALID,
+                "not in the table",
+                () -> table.commitAfterReading(0, draft(Operation.DELETE, List.of(), "a")));
         assertThat(table.append(file)).isEqualTo(1);
         assertRefused(Failure.INVALID, "already added", () -> table.append(file));
-        assertRefused(Failure.INVALID, "removed twice", () -> table.commitAfterReading(1, draft(Operation.DELETE, List.of(), "a", "a")));
-        assertRefused(Failure.INVALID, "same rows", () -> table.commitAfterReading(1, draft(Operation.REPLACE, List.of(table.data("b"), table.data("c")), "a")));
-        assertRefused(Failure.CONFLICT, "schema", () -> table.commit(Commit.newBuilder().setSchemaId(7).addSnapshots(draft(Operation.APPEND, List.of()))));
+        assertRefused(
+                Failure.INVALID,
+                "removed twice",
+                () -> table.commitAfterReading(1, draft(Operation.DELETE, List.of(), "a", "a")));
+        assertRefused(
+                Failure.INVALID,
+                "same rows",
+                () -> table.commitAfterReading(
+                        1, draft(Operation.REPLACE, List.of(table.data("b"), table.data("c")), "a")));
+        assertRefused(
+                Failure.CONFLICT,
+                "schema",
+                () -> table.commit(
+                        Commit.newBuilder().setSchemaId(7).addSnapshots(draft(Operation.APPEND, List.of()))));
         assertThat(table.head().getSnapshotId()).isEqualTo(1);
     }
 
     @Test
     void badPropertiesAreRefused() {
-        assertRefused(Failure.INVALID, "at least 1", () -> table.redefine(next -> next.putAllProperties(EventsTable.keepingLast(0))));
-        assertRefused(Failure.INVALID, "true or false", () -> table.redefine(next -> next.putProperties("compaction.enabled", "no")));
+        assertRefused(
+                Failure.INVALID,
+                "at least 1",
+                () -> table.redefine(next -> next.putAllProperties(EventsTable.keepingLast(0))));
+        assertRefused(
+                Failure.INVALID,
+                "true or false",
+                () -> table.redefine(next -> next.putProperties("compaction.enabled", "no")));
     }
 
     @Test
     void aResendGetsTheFirstAnswerAfterRenameCompactionAndCollection() {
-        Commit.Builder commit = Commit.newBuilder().addKeys(key("k")).addSnapshots(draft(Operation.APPEND, List.of(table.data("a"))));
+        Commit.Builder commit =
+                Commit.newBuilder().addKeys(key("k")).addSnapshots(draft(Operation.APPEND, List.of(table.data("a"))));
         table.commit(commit);
         table.commitAfterReading(1, draft(Operation.REPLACE, List.of(table.data("b")), "a"));
         table.memory.rename(table.id, "other");
@@ -60,7 +87,10 @@ final class CommitRulesTest {
 
         assertThat(table.storedPaths()).containsExactly("b");
         assertThat(table.commit(commit)).isEqualTo(1);
-        assertRefused(Failure.INVALID, "different request", () -> table.commit(commit.setKeys(0, key("k").toBuilder().setFingerprint(2))));
+        assertRefused(
+                Failure.INVALID,
+                "different request",
+                () -> table.commit(commit.setKeys(0, key("k").toBuilder().setFingerprint(2))));
     }
 
     @Test
@@ -85,9 +115,19 @@ final class CommitRulesTest {
         table.catalog.pins().pin(table.ref, OptionalLong.empty(), Duration.ofHours(1));
         table.commitAfterReading(1, draft(Operation.REPLACE, List.of(table.data("b")), "a"));
 
-        assertRefused(Failure.CONFLICT, "'a'", () -> table.commitAfterReading(1, draft(Operation.DELETE, List.of(table.positionDeletes("named", 1, "a")))));
-        assertRefused(Failure.CONFLICT, "may name", () -> table.commitAfterReading(1, draft(Operation.DELETE, List.of(table.positionDeletes("blind", 1, "")))));
-        assertThat(table.commitAfterReading(1, draft(Operation.DELETE, List.of(table.positionDeletes("other-day", 2, ""))))).isEqualTo(3);
+        assertRefused(
+                Failure.CONFLICT,
+                "'a'",
+                () -> table.commitAfterReading(
+                        1, draft(Operation.DELETE, List.of(table.positionDeletes("named", 1, "a")))));
+        assertRefused(
+                Failure.CONFLICT,
+                "may name",
+                () -> table.commitAfterReading(
+                        1, draft(Operation.DELETE, List.of(table.positionDeletes("blind", 1, "")))));
+        assertThat(table.commitAfterReading(
+                        1, draft(Operation.DELETE, List.of(table.positionDeletes("other-day", 2, "")))))
+                .isEqualTo(3);
     }
 
     @Test
@@ -96,7 +136,8 @@ final class CommitRulesTest {
         table.commitAfterReading(1, draft(Operation.DELETE, List.of(table.equalityDeletes("e", 1))));
         table.commitAfterReading(1, draft(Operation.REPLACE, List.of(table.data("b")), "a"));
 
-        assertThat(table.files(FileScan.newBuilder()).stream().map(file -> file.getPath() + "@" + file.getDataSequenceNumber()))
+        assertThat(table.files(FileScan.newBuilder()).stream()
+                        .map(file -> file.getPath() + "@" + file.getDataSequenceNumber()))
                 .containsExactly("e@2", "b@1");
     }
 
@@ -105,14 +146,19 @@ final class CommitRulesTest {
         table.redefine(next -> next.clearProperties());
         Commit.Builder commit = Commit.newBuilder()
                 .setBaseSnapshotId(0)
-                .addSnapshots(draft(Operation.APPEND, List.of(table.data("a"), table.data("b"))).setAlias(77))
+                .addSnapshots(draft(Operation.APPEND, List.of(table.data("a"), table.data("b")))
+                        .setAlias(77))
                 .addSnapshots(draft(Operation.OVERWRITE, List.of(table.data("c")), "a"));
-        assertRefused(Failure.INVALID, "'never'", () -> table.commit(commit.clone().addSnapshots(draft(Operation.DELETE, List.of(), "never"))));
+        assertRefused(
+                Failure.INVALID,
+                "'never'",
+                () -> table.commit(commit.clone().addSnapshots(draft(Operation.DELETE, List.of(), "never"))));
 
         assertThat(table.commit(commit)).isEqualTo(2);
         assertThat(table.paths(1)).containsExactly("a", "b");
         assertThat(table.paths(2)).containsExactly("b", "c");
-        assertThat(table.catalog.tables().snapshot(table.ref, 2).getParentAlias()).isEqualTo(77);
+        assertThat(table.catalog.tables().snapshot(table.ref, 2).getParentAlias())
+                .isEqualTo(77);
     }
 
     @Test
@@ -130,11 +176,13 @@ final class CommitRulesTest {
     @Test
     void aCheckThatCollectionOvertookIsMadeAgain() {
         AtomicReference<Runnable> afterCheck = new AtomicReference<>(() -> {});
-        MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS, store -> Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
-            Object answer = method.invoke(store, arguments);
-            afterCheck.getAndSet(() -> {}).run();
-            return answer;
-        }));
+        MemoryCatalog memory = new MemoryCatalog(
+                Settings.DEFAULTS,
+                store -> Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
+                    Object answer = method.invoke(store, arguments);
+                    afterCheck.getAndSet(() -> {}).run();
+                    return answer;
+                }));
         EventsTable racing = new EventsTable(memory, EventsTable.keepingLast(1));
         FileEntry file = racing.data("a");
         racing.append(file);
@@ -147,8 +195,14 @@ final class CommitRulesTest {
     @Test
     void aLateCreateRevivesNothing() {
         long deadlineMs = table.memory.lifecycle().naming(table.id).logTimeMs() + 10_000;
-        Runnable create = () -> table.memory.lifecycle().create(table.id, Optional.of(table.ref.name()), false,
-                Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of()), deadlineMs);
+        Runnable create = () -> table.memory
+                .lifecycle()
+                .create(
+                        table.id,
+                        Optional.of(table.ref.name()),
+                        false,
+                        Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of()),
+                        deadlineMs);
         table.memory.drop(table.id);
         table.collect();
         assertRefused(Failure.CONFLICT, "already created", create);

@@ -1,50 +1,52 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.tallyhouse.model.catalog.SnapshotDraft;
-import java.util.ArrayList;
-import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.catalog.Operation;
-import io.tallyhouse.model.catalog.FileKind;
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.catalog.TablePaths;
-import org.apache.iceberg.PartitionSpec;
-import io.tallyhouse.model.catalog.RequestKey;
-import org.apache.iceberg.types.Types;
-import io.tallyhouse.model.catalog.FilePage;
-import io.tallyhouse.model.catalog.TableRef;
-import org.apache.iceberg.Metrics;
-import io.tallyhouse.model.catalog.DefinitionChange;
-import io.tallyhouse.model.store.ObjectVersion;
-import io.tallyhouse.model.Settings;
-import io.tallyhouse.model.catalog.FileEntries;
-import io.tallyhouse.model.store.StoredObject;
-import java.util.Map;
-import java.util.List;
-import io.tallyhouse.model.catalog.Catalog;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.types.Conversions;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Definition;
-import org.apache.iceberg.DataFile;
-import io.tallyhouse.model.catalog.Head;
-import io.tallyhouse.model.catalog.Upkeep;
-import io.tallyhouse.model.catalog.FileScan;
-import io.tallyhouse.model.catalog.Commit;
-import org.apache.iceberg.FileFormat;
-import io.tallyhouse.model.TableId;
-import org.apache.iceberg.PartitionData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
 
 /** A table partitioned by day, with shorthand for uploading its files and committing them. */
 final class EventsTable {
     static final Schema SCHEMA = new Schema(
             Types.NestedField.optional(1, "day", Types.IntegerType.get()),
             Types.NestedField.optional(2, "amount", Types.LongType.get()));
-    static final PartitionSpec SPEC = PartitionSpec.builderFor(SCHEMA).identity("day").build();
+    static final PartitionSpec SPEC =
+            PartitionSpec.builderFor(SCHEMA).identity("day").build();
 
     final MemoryCatalog memory;
     final Catalog catalog;
@@ -76,7 +78,9 @@ final class EventsTable {
 
     static void assertRefused(Failure expected, String messagePart, Runnable request) {
         assertThatThrownBy(request::run)
-                .isInstanceOfSatisfying(RequestException.class, refused -> assertThat(refused.failure()).isEqualTo(expected))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refused -> assertThat(refused.failure()).isEqualTo(expected))
                 .hasMessageContaining(messagePart);
     }
 
@@ -95,19 +99,32 @@ final class EventsTable {
                 .withFormat(FileFormat.PARQUET)
                 .withPartition(partition)
                 .withFileSizeInBytes(3)
-                .withMetrics(new Metrics(10L, null, Map.of(2, 10L), Map.of(2, 1L), null,
-                        Map.of(2, Conversions.toByteBuffer(type, lower)), Map.of(2, Conversions.toByteBuffer(type, upper))))
+                .withMetrics(new Metrics(
+                        10L,
+                        null,
+                        Map.of(2, 10L),
+                        Map.of(2, 1L),
+                        null,
+                        Map.of(2, Conversions.toByteBuffer(type, lower)),
+                        Map.of(2, Conversions.toByteBuffer(type, upper))))
                 .build();
         return FileEntries.of(id, catalog.tables().layout(id, 0), file);
     }
 
     /** An empty target leaves unsaid which data files it names. */
     FileEntry positionDeletes(String path, int day, String target) {
-        return data(path, day, 0, 0).toBuilder().setKind(FileKind.POSITION_DELETES).setReferencedPath(target).clearColumns().build();
+        return data(path, day, 0, 0).toBuilder()
+                .setKind(FileKind.POSITION_DELETES)
+                .setReferencedPath(target)
+                .clearColumns()
+                .build();
     }
 
     FileEntry equalityDeletes(String path, int day) {
-        return data(path, day, 0, 0).toBuilder().setKind(FileKind.EQUALITY_DELETES).addEqualityIds(2).build();
+        return data(path, day, 0, 0).toBuilder()
+                .setKind(FileKind.EQUALITY_DELETES)
+                .addEqualityIds(2)
+                .build();
     }
 
     long append(FileEntry... files) {
@@ -125,7 +142,9 @@ final class EventsTable {
     void redefine(Consumer<Definition.Builder> change) {
         Definition.Builder next = catalog.tables().describe(ref).getDefinition().toBuilder();
         change.accept(next);
-        commit(Commit.newBuilder().setDefinitionVersion(next.getVersion()).setDefinitionChange(DefinitionChange.newBuilder().setNext(next)));
+        commit(Commit.newBuilder()
+                .setDefinitionVersion(next.getVersion())
+                .setDefinitionChange(DefinitionChange.newBuilder().setNext(next)));
     }
 
     Head head() {
@@ -143,11 +162,15 @@ final class EventsTable {
     }
 
     List<String> paths(long snapshotId) {
-        return files(FileScan.newBuilder().setSnapshotId(snapshotId)).stream().map(FileEntry::getPath).toList();
+        return files(FileScan.newBuilder().setSnapshotId(snapshotId)).stream()
+                .map(FileEntry::getPath)
+                .toList();
     }
 
     List<String> storedPaths() {
-        return memory.store().list(id.keyPrefix(), "", Integer.MAX_VALUE).stream().map(object -> TablePaths.pathOfKey(object.key())).toList();
+        return memory.store().list(id.keyPrefix(), "", Integer.MAX_VALUE).stream()
+                .map(object -> TablePaths.pathOfKey(object.key()))
+                .toList();
     }
 
     /** Does a worker's part of collection, whatever is due, until nothing is. */
@@ -170,7 +193,10 @@ final class EventsTable {
     private void sweep(TableId table) {
         Upkeep.Fence fence = catalog.upkeep().raiseFence(table);
         for (StoredObject object : memory.store().list(table.keyPrefix(), "", Integer.MAX_VALUE)) {
-            if (object.writtenAtMs() < fence.beforeMs() && !catalog.upkeep().unknownKeys(table, List.of(object.key())).isEmpty()) {
+            if (object.writtenAtMs() < fence.beforeMs()
+                    && !catalog.upkeep()
+                            .unknownKeys(table, List.of(object.key()))
+                            .isEmpty()) {
                 memory.store().deleteAll(List.of(object.version()));
             }
         }

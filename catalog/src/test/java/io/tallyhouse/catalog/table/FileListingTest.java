@@ -1,27 +1,28 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.List;
-import io.tallyhouse.model.catalog.FileEntry;
-import org.apache.iceberg.expressions.Evaluator;
-import io.tallyhouse.model.catalog.Operation;
-import org.apache.iceberg.expressions.Expressions;
-import io.tallyhouse.model.catalog.PartitionId;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.expressions.ExpressionParser;
-import io.tallyhouse.model.Failure;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import org.apache.iceberg.expressions.Expression;
-import com.google.protobuf.ByteString;
-import io.tallyhouse.model.catalog.FileScan;
-import java.util.Random;
-import io.tallyhouse.model.catalog.FilePage;
-import java.util.LinkedHashMap;
-import java.util.stream.IntStream;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import static io.tallyhouse.catalog.table.EventsTable.draft;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.PartitionId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
 
 final class FileListingTest {
     private final EventsTable table = new EventsTable(Map.of());
@@ -38,10 +39,18 @@ final class FileListingTest {
         for (int each = 0; each < 300; each++) {
             Expression filter = anyFilter(random, 3);
             Evaluator rows = new Evaluator(EventsTable.SCHEMA.asStruct(), filter);
-            List<String> matching = files.keySet().stream().filter(path -> rows.eval(row(files.get(path)))).toList();
+            List<String> matching = files.keySet().stream()
+                    .filter(path -> rows.eval(row(files.get(path))))
+                    .toList();
 
-            List<String> listed = table.files(FileScan.newBuilder().setFilterJson(ExpressionParser.toJson(filter)).setLimit(17))
-                    .stream().map(FileEntry::getPath).toList();
+            List<String> listed =
+                    table
+                            .files(FileScan.newBuilder()
+                                    .setFilterJson(ExpressionParser.toJson(filter))
+                                    .setLimit(17))
+                            .stream()
+                            .map(FileEntry::getPath)
+                            .toList();
 
             assertThat(listed).as("%s", filter).containsAll(matching).doesNotHaveDuplicates();
             // A disjunction over both columns prunes neither partitions nor bounds.
@@ -53,8 +62,11 @@ final class FileListingTest {
 
     @Test
     void aListingStaysOnItsSnapshotWhileFilesAreRemoved() {
-        table.append(IntStream.range(0, 6).mapToObj(each -> table.data("f" + each)).toArray(FileEntry[]::new));
-        FilePage first = table.catalog.tables().files(table.ref, FileScan.newBuilder().setLimit(3).build());
+        table.append(
+                IntStream.range(0, 6).mapToObj(each -> table.data("f" + each)).toArray(FileEntry[]::new));
+        FilePage first = table.catalog
+                .tables()
+                .files(table.ref, FileScan.newBuilder().setLimit(3).build());
         table.commitAfterReading(1, draft(Operation.OVERWRITE, List.of(table.data("new")), "f1", "f4"));
 
         List<FileEntry> rest = table.files(FileScan.newBuilder().setPageToken(first.getNextPageToken()));
@@ -67,18 +79,37 @@ final class FileListingTest {
     void onePartitionComesWithItsDeletesAndCanSkipOldFiles() {
         FileEntry old = table.data("old", 2, 0, 9);
         table.append(old, table.data("before", 1, 0, 9), table.data("after", 3, 0, 9));
-        table.commitAfterReading(1, draft(Operation.OVERWRITE, List.of(table.data("new", 2, 0, 9), table.equalityDeletes("here", 2), table.equalityDeletes("there", 3))));
-        FileScan.Builder scan = FileScan.newBuilder().setPartition(PartitionId.newBuilder().setPartition(old.getPartition()));
+        table.commitAfterReading(
+                1,
+                draft(
+                        Operation.OVERWRITE,
+                        List.of(
+                                table.data("new", 2, 0, 9),
+                                table.equalityDeletes("here", 2),
+                                table.equalityDeletes("there", 3))));
+        FileScan.Builder scan =
+                FileScan.newBuilder().setPartition(PartitionId.newBuilder().setPartition(old.getPartition()));
 
         assertThat(table.files(scan.clone()).stream().map(FileEntry::getPath)).containsExactly("here", "old", "new");
-        assertThat(table.files(scan.setDataAddedAfter(1)).stream().map(FileEntry::getPath)).containsExactly("here", "new");
+        assertThat(table.files(scan.setDataAddedAfter(1)).stream().map(FileEntry::getPath))
+                .containsExactly("here", "new");
     }
 
     @Test
     void badFiltersAndTokensAreRefused() {
-        assertRefused(Failure.INVALID, "nope", () -> table.files(FileScan.newBuilder().setFilterJson(ExpressionParser.toJson(Expressions.equal("nope", 1)))));
-        assertRefused(Failure.INVALID, "filter", () -> table.files(FileScan.newBuilder().setFilterJson("{")));
-        assertRefused(Failure.INVALID, "token", () -> table.files(FileScan.newBuilder().setPageToken(ByteString.copyFromUtf8("x"))));
+        assertRefused(
+                Failure.INVALID,
+                "nope",
+                () -> table.files(
+                        FileScan.newBuilder().setFilterJson(ExpressionParser.toJson(Expressions.equal("nope", 1)))));
+        assertRefused(
+                Failure.INVALID,
+                "filter",
+                () -> table.files(FileScan.newBuilder().setFilterJson("{")));
+        assertRefused(
+                Failure.INVALID,
+                "token",
+                () -> table.files(FileScan.newBuilder().setPageToken(ByteString.copyFromUtf8("x"))));
         assertRefused(Failure.NOT_FOUND, "no snapshot 9", () -> table.paths(9));
     }
 

@@ -1,29 +1,29 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.List;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Operation;
-import io.tallyhouse.model.catalog.Commits;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tallyhouse.model.Failure;
-import java.util.concurrent.CompletableFuture;
-import io.tallyhouse.replication.Groups;
-import io.tallyhouse.model.catalog.TableStatistics;
-import io.tallyhouse.model.catalog.FileScan;
-import io.tallyhouse.model.catalog.Commit;
-import java.util.stream.IntStream;
-import io.tallyhouse.model.Settings;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
-import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableStatistics;
+import io.tallyhouse.replication.Groups;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A commit of many files takes many commands, and its sender may die after any of them. */
 final class LargeCommitTest {
@@ -44,13 +44,22 @@ final class LargeCommitTest {
         Commit commit = Commit.newBuilder()
                 .setReadSnapshotId(1)
                 .addKeys(key("large"))
-                .addSnapshots(draft(Operation.OVERWRITE, IntStream.range(0, FILES).mapToObj(each -> table.data("f" + each, each % 7, 0, each)).toList(), "old"))
+                .addSnapshots(draft(
+                        Operation.OVERWRITE,
+                        IntStream.range(0, FILES)
+                                .mapToObj(each -> table.data("f" + each, each % 7, 0, each))
+                                .toList(),
+                        "old"))
                 .build();
         TableStatistics before = table.catalog.tables().statistics(table.ref);
         boolean begun = survives > 3;
 
-        assertRefused(begun || survives == 3 ? Failure.UNKNOWN : Failure.UNAVAILABLE, "", () -> dyingAfter(survives, table).commit(table.ref, commit));
-        assertThat(table.files(FileScan.newBuilder()).stream().map(FileEntry::getPath)).containsExactly("old");
+        assertRefused(
+                begun || survives == 3 ? Failure.UNKNOWN : Failure.UNAVAILABLE,
+                "",
+                () -> dyingAfter(survives, table).commit(table.ref, commit));
+        assertThat(table.files(FileScan.newBuilder()).stream().map(FileEntry::getPath))
+                .containsExactly("old");
         assertThat(table.catalog.tables().statistics(table.ref)).isEqualTo(before);
 
         if (survives % 2 == 0) {
@@ -66,7 +75,9 @@ final class LargeCommitTest {
     @Test
     void aConflictInItsLastPartLeavesNothingBehind() {
         EventsTable table = new EventsTable(Map.of());
-        List<FileEntry> files = IntStream.range(0, FILES).mapToObj(each -> table.data("f" + each)).toList();
+        List<FileEntry> files = IntStream.range(0, FILES)
+                .mapToObj(each -> table.data("f" + each))
+                .toList();
         table.append(files.getLast());
         long rows = table.memory.rowsOf(table.id);
 
@@ -80,10 +91,13 @@ final class LargeCommitTest {
 
     private static Commits dyingAfter(int commands, EventsTable table) {
         AtomicInteger left = new AtomicInteger(commands);
-        Groups dying = Reflection.newProxy(Groups.class, (proxy, method, arguments) ->
-                method.getName().equals("propose") && left.getAndDecrement() <= 0
+        Groups dying = Reflection.newProxy(
+                Groups.class,
+                (proxy, method, arguments) -> method.getName().equals("propose") && left.getAndDecrement() <= 0
                         ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("died"))
                         : method.invoke(table.memory.groups(), arguments));
-        return new TableShards(dying, () -> 1, table.memory.store(), Settings.DEFAULTS).catalog().commits();
+        return new TableShards(dying, () -> 1, table.memory.store(), Settings.DEFAULTS)
+                .catalog()
+                .commits();
     }
 }

@@ -1,13 +1,12 @@
 package io.tallyhouse.catalog.table;
 
-import io.tallyhouse.catalog.table.proto.Census;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;

@@ -1,36 +1,37 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.stream.LongStream;
-import java.time.Duration;
-import io.tallyhouse.model.catalog.Pins;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tallyhouse.model.catalog.Operation;
+import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import static io.tallyhouse.catalog.table.EventsTable.draft;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.RenderingDraft;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.SortOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.tallyhouse.model.catalog.TablePaths;
-import java.util.stream.Stream;
-import io.tallyhouse.model.catalog.Definitions;
-import io.tallyhouse.model.catalog.RenderingDraft;
-import io.tallyhouse.model.catalog.TableRef;
-import java.util.stream.IntStream;
-import org.apache.iceberg.SortOrder;
-import io.tallyhouse.model.catalog.DefinitionChange;
-import io.tallyhouse.model.Settings;
-import io.tallyhouse.model.store.StoredObject;
-import java.util.Optional;
-import java.util.Map;
-import java.util.function.Supplier;
-import java.util.List;
-import io.tallyhouse.model.catalog.Rendering;
-import io.tallyhouse.model.catalog.Retention;
-import io.tallyhouse.model.catalog.Upkeep;
-import java.util.OptionalLong;
-import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Snapshot;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.tallyhouse.catalog.table.EventsTable.draft;
-import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RetentionTest {
     @ParameterizedTest
@@ -39,7 +40,8 @@ final class RetentionTest {
         EventsTable table = new EventsTable(EventsTable.keepingLast(kept));
         IntStream.range(0, 5).forEach(each -> table.append());
 
-        assertThat(retained(table)).isEqualTo(LongStream.rangeClosed(6 - kept, 5).boxed().toList());
+        assertThat(retained(table))
+                .isEqualTo(LongStream.rangeClosed(6 - kept, 5).boxed().toList());
     }
 
     @Test
@@ -64,15 +66,22 @@ final class RetentionTest {
     @Test
     void aTenantsRetentionReachesIdleTablesThatSetNone() {
         MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
-        List<EventsTable> tables = IntStream.range(0, 300).mapToObj(each -> new EventsTable(memory, each == 0 ? EventsTable.keepingLast(3) : Map.of())).toList();
+        List<EventsTable> tables = IntStream.range(0, 300)
+                .mapToObj(each -> new EventsTable(memory, each == 0 ? EventsTable.keepingLast(3) : Map.of()))
+                .toList();
         tables.forEach(table -> IntStream.range(0, 4).forEach(each -> table.append()));
 
-        memory.lifecycle().setTenantRetention(1, 1, 2, Retention.newBuilder().setMaxSnapshots(2).build());
-        memory.lifecycle().setTenantRetention(1, 1, 1, Retention.newBuilder().setMaxSnapshots(1).build());
+        memory.lifecycle()
+                .setTenantRetention(
+                        1, 1, 2, Retention.newBuilder().setMaxSnapshots(2).build());
+        memory.lifecycle()
+                .setTenantRetention(
+                        1, 1, 1, Retention.newBuilder().setMaxSnapshots(1).build());
         memory.tidy();
 
         assertThat(retained(tables.getFirst())).hasSize(3);
-        assertThat(tables.subList(1, 300)).allSatisfy(table -> assertThat(retained(table)).hasSize(2));
+        assertThat(tables.subList(1, 300))
+                .allSatisfy(table -> assertThat(retained(table)).hasSize(2));
     }
 
     @Test
@@ -84,8 +93,16 @@ final class RetentionTest {
             table.append();
         }
 
-        assertThat(table.catalog.tables().snapshotAt(table.ref, startMs + 39_999).getId()).isEqualTo(3);
-        assertThat(table.catalog.tables().snapshotAt(table.ref, startMs + 40_000).getId()).isEqualTo(4);
+        assertThat(table.catalog
+                        .tables()
+                        .snapshotAt(table.ref, startMs + 39_999)
+                        .getId())
+                .isEqualTo(3);
+        assertThat(table.catalog
+                        .tables()
+                        .snapshotAt(table.ref, startMs + 40_000)
+                        .getId())
+                .isEqualTo(4);
         assertRefused(Failure.EXPIRED, "expired", () -> table.catalog.tables().snapshotAt(table.ref, startMs + 29_999));
     }
 
@@ -93,7 +110,8 @@ final class RetentionTest {
     void aPinEndsAfterADayHoweverOftenItIsRenewed() {
         EventsTable table = new EventsTable(Map.of());
         Pins pins = table.catalog.pins();
-        long pin = pins.pin(table.ref, OptionalLong.empty(), Duration.ofHours(2)).getNumber();
+        long pin =
+                pins.pin(table.ref, OptionalLong.empty(), Duration.ofHours(2)).getNumber();
         for (int hour = 0; hour < 24; hour++) {
             table.memory.advance(Duration.ofHours(1));
             table.collect();
@@ -102,7 +120,8 @@ final class RetentionTest {
         table.memory.advance(Duration.ofMillis(1));
 
         assertRefused(Failure.EXPIRED, "ended", () -> pins.renew(table.id, pin, Duration.ofHours(2)));
-        assertRefused(Failure.INVALID, "at most", () -> pins.pin(table.ref, OptionalLong.empty(), Duration.ofHours(25)));
+        assertRefused(
+                Failure.INVALID, "at most", () -> pins.pin(table.ref, OptionalLong.empty(), Duration.ofHours(25)));
     }
 
     @Test
@@ -132,8 +151,12 @@ final class RetentionTest {
     void deletingATenantEndsItsPinsAndLeavesOthersAlone() {
         EventsTable table = new EventsTable(Map.of());
         table.append(table.data("a"));
-        long pin = table.catalog.pins().pin(table.ref, OptionalLong.empty(), Duration.ofHours(24)).getNumber();
-        TableRef neighbour = table.memory.createTable(2, Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of()));
+        long pin = table.catalog
+                .pins()
+                .pin(table.ref, OptionalLong.empty(), Duration.ofHours(24))
+                .getNumber();
+        TableRef neighbour = table.memory.createTable(
+                2, Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of()));
 
         assertThat(table.memory.lifecycle().deleteTenant(1, 1)).isFalse();
         assertRefused(Failure.NO_SUCH_TABLE, "does not exist", table::append);
@@ -150,14 +173,19 @@ final class RetentionTest {
     @Test
     void tenantsTakeTurnsAtDueWork() {
         MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
-        DefinitionChange definition = Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of());
+        DefinitionChange definition =
+                Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of());
         for (int each = 0; each <= 100; each++) {
-            memory.catalog().commits().allowWrites(memory.createTable(each < 100 ? 1 : 2, definition), Duration.ofHours(1));
+            memory.catalog()
+                    .commits()
+                    .allowWrites(memory.createTable(each < 100 ? 1 : 2, definition), Duration.ofHours(1));
         }
         memory.advance(Duration.ofDays(4));
-        Supplier<List<TableId>> claim = () -> memory.catalog().upkeep().claim(1, Upkeep.Chore.SWEEP, 5, Duration.ofHours(1));
+        Supplier<List<TableId>> claim =
+                () -> memory.catalog().upkeep().claim(1, Upkeep.Chore.SWEEP, 5, Duration.ofHours(1));
 
-        assertThat(Stream.concat(claim.get().stream(), claim.get().stream()).map(TableId::tenant)).contains(1, 2);
+        assertThat(Stream.concat(claim.get().stream(), claim.get().stream()).map(TableId::tenant))
+                .contains(1, 2);
     }
 
     private static void render(EventsTable table, long snapshotId, List<String> added, List<String> reused) {
@@ -166,12 +194,17 @@ final class RetentionTest {
                 .addAllReusedPaths(reused);
         for (String path : added) {
             StoredObject object = table.memory.store().put(TablePaths.key(table.id, path), new byte[1]);
-            draft.addNewObjectsBuilder().setPath(path).setWriteId(object.writeId()).setWrittenAtMs(object.writtenAtMs());
+            draft.addNewObjectsBuilder()
+                    .setPath(path)
+                    .setWriteId(object.writeId())
+                    .setWrittenAtMs(object.writtenAtMs());
         }
         table.catalog.commits().recordRendering(table.id, draft.build());
     }
 
     private static List<Long> retained(EventsTable table) {
-        return table.catalog.tables().snapshots(table.ref, 0, 0).stream().map(Snapshot::getId).toList();
+        return table.catalog.tables().snapshots(table.ref, 0, 0).stream()
+                .map(Snapshot::getId)
+                .toList();
     }
 }

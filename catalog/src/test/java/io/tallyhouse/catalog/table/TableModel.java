@@ -1,18 +1,18 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.stream.LongStream;
-import java.util.List;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 import java.time.Duration;
 import java.util.ArrayList;
-import io.tallyhouse.model.catalog.SnapshotDraft;
-import java.util.TreeMap;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Operation;
-import java.util.Set;
-import io.tallyhouse.model.catalog.FileKind;
-import java.util.TreeSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /** What a table should do, said as plainly as possible: every snapshot is a whole set of files, kept for ever. */
 final class TableModel {
@@ -49,12 +49,15 @@ final class TableModel {
     }
 
     boolean remembersKeyOf(long snapshotId) {
-        return snapshotId >= floor || timesMs.get((int) snapshotId) + Duration.ofHours(1).toMillis() >= nowMs;
+        return snapshotId >= floor
+                || timesMs.get((int) snapshotId) + Duration.ofHours(1).toMillis() >= nowMs;
     }
 
     Set<String> neededPaths() {
         Set<String> needed = new HashSet<>();
-        LongStream.rangeClosed(0, head()).filter(this::isReadable).forEach(id -> needed.addAll(files(id).keySet()));
+        LongStream.rangeClosed(0, head())
+                .filter(this::isReadable)
+                .forEach(id -> needed.addAll(files(id).keySet()));
         return needed;
     }
 
@@ -66,21 +69,29 @@ final class TableModel {
     /** Whether a commit that was prepared at an older snapshot would lose or undo something. */
     boolean conflicts(long read, SnapshotDraft draft) {
         List<String> touched = new ArrayList<>(draft.getRemoveList());
-        draft.getAddList().stream().map(FileEntry::getReferencedPath).filter(path -> !path.isEmpty()).forEach(touched::add);
+        draft.getAddList().stream()
+                .map(FileEntry::getReferencedPath)
+                .filter(path -> !path.isEmpty())
+                .forEach(touched::add);
         for (long id = read; id <= head(); id++) {
             if (!files(id).keySet().containsAll(touched)) {
                 return true;
             }
         }
         boolean replace = draft.getOperation() == Operation.REPLACE;
-        List<FileEntry> rewritten = touched.stream().map(files(read)::get).filter(TableModel::isData).toList();
-        boolean carriesRows = !rewritten.isEmpty() && draft.getAddList().stream().anyMatch(TableModel::isData);
+        List<FileEntry> rewritten = touched.stream()
+                .map(files(read)::get)
+                .filter(TableModel::isData)
+                .toList();
+        boolean carriesRows =
+                !rewritten.isEmpty() && draft.getAddList().stream().anyMatch(TableModel::isData);
         if ((replace || carriesRows) && undeletes.higher(read) != null) {
             return true;
         }
-        return carriesRows && files(head()).values().stream()
-                .filter(file -> !isData(file) && !files(read).containsKey(file.getPath()))
-                .anyMatch(deletes -> rewritten.stream().anyMatch(file -> loses(deletes, file, replace)));
+        return carriesRows
+                && files(head()).values().stream()
+                        .filter(file -> !isData(file) && !files(read).containsKey(file.getPath()))
+                        .anyMatch(deletes -> rewritten.stream().anyMatch(file -> loses(deletes, file, replace)));
     }
 
     void apply(SnapshotDraft draft) {
@@ -94,8 +105,10 @@ final class TableModel {
     void restore(long snapshotId) {
         Map<String, FileEntry> old = files(snapshotId);
         Map<String, FileEntry> now = files(head());
-        publish(old, !now.keySet().containsAll(old.keySet())
-                || now.values().stream().anyMatch(file -> !isData(file) && !old.containsKey(file.getPath())));
+        publish(
+                old,
+                !now.keySet().containsAll(old.keySet())
+                        || now.values().stream().anyMatch(file -> !isData(file) && !old.containsKey(file.getPath())));
     }
 
     /** The floor once expiry by age has fully caught up; it may lag, but never lead. */

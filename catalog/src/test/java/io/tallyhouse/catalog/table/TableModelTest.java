@@ -1,35 +1,35 @@
 package io.tallyhouse.catalog.table;
 
-import java.time.Duration;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.tallyhouse.model.catalog.SnapshotDraft;
-import io.tallyhouse.model.catalog.Operation;
-import io.tallyhouse.model.Failure;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tallyhouse.model.catalog.TablePaths;
-import java.util.Random;
-import io.tallyhouse.model.catalog.TableRef;
-import java.util.stream.IntStream;
-import io.tallyhouse.model.catalog.FileTotals;
-import com.google.common.collect.Sets;
-import java.util.Map;
-import java.util.List;
-import io.tallyhouse.model.catalog.Catalog;
-import io.tallyhouse.catalog.table.proto.Census;
-import io.tallyhouse.model.catalog.Partitions;
-import io.tallyhouse.model.catalog.Pin;
-import io.tallyhouse.model.catalog.FileEntry;
-import java.util.Set;
-import io.tallyhouse.model.catalog.Totals;
-import java.util.OptionalLong;
-import io.tallyhouse.model.catalog.FileScan;
-import io.tallyhouse.model.catalog.Commit;
-import java.util.LinkedHashMap;
-import io.tallyhouse.model.catalog.ColumnStatistics;
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
-import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.ColumnStatistics;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.FileTotals;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Totals;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs random histories against the state machine and against {@link TableModel}. */
 final class TableModelTest {
@@ -81,7 +81,9 @@ final class TableModelTest {
             case 10 -> renewOrRelease();
             case 11 -> tagOrUntag();
             case 12 -> restore();
-            case 13 -> advance(random.nextLong(Duration.ofHours(random.nextBoolean() ? 1 : 8).toMillis()));
+            case 13 ->
+                advance(random.nextLong(
+                        Duration.ofHours(random.nextBoolean() ? 1 : 8).toMillis()));
             case 14 -> table.ref = table.memory.rename(table.id, "name" + random.nextInt());
             default -> {
                 table.collect();
@@ -94,7 +96,11 @@ final class TableModelTest {
     private void append() {
         int count = random.nextInt(150) == 0 ? 600 : 1 + random.nextInt(3);
         Commit.Builder commit = Commit.newBuilder()
-                .addSnapshots(draft(Operation.APPEND, IntStream.range(0, count).mapToObj(each -> upload(random.nextInt(3))).toList()));
+                .addSnapshots(draft(
+                        Operation.APPEND,
+                        IntStream.range(0, count)
+                                .mapToObj(each -> upload(random.nextInt(3)))
+                                .toList()));
         if (random.nextBoolean()) {
             commit.setBaseSnapshotId(Math.max(0, model.head() - random.nextInt(2)));
         }
@@ -114,7 +120,10 @@ final class TableModelTest {
             case 1 -> draft(Operation.REPLACE, List.of(upload(day)), file.getPath());
             case 2 -> draft(Operation.OVERWRITE, List.of(upload(day)), file.getPath());
             case 3 -> draft(Operation.DELETE, List.of(table.positionDeletes(nextPath(), day, file.getPath())));
-            case 4 -> draft(Operation.OVERWRITE, List.of(table.positionDeletes(nextPath(), day, file.getPath()), upload(day)));
+            case 4 ->
+                draft(
+                        Operation.OVERWRITE,
+                        List.of(table.positionDeletes(nextPath(), day, file.getPath()), upload(day)));
             default -> draft(Operation.DELETE, List.of(table.equalityDeletes(nextPath(), day)));
         };
         attempt(Commit.newBuilder().setReadSnapshotId(read).addSnapshots(draft), model.conflicts(read, draft.build()));
@@ -134,13 +143,20 @@ final class TableModelTest {
             assertThat(table.memory.groups().rows(1).cost().keysWritten()).isZero();
         }
         for (FileEntry unused : commit.getSnapshots(0).getAddList()) {
-            table.memory.store().deleteAll(List.of(table.memory.store().stat(TablePaths.key(table.id, unused.getPath())).orElseThrow().version()));
+            table.memory
+                    .store()
+                    .deleteAll(List.of(table.memory
+                            .store()
+                            .stat(TablePaths.key(table.id, unused.getPath()))
+                            .orElseThrow()
+                            .version()));
         }
     }
 
     private void resend() {
         resendable.values().removeIf(snapshotId -> !model.remembersKeyOf(snapshotId));
-        resendable.forEach((commit, first) -> assertThat(table.commit(commit.toBuilder())).isEqualTo(first));
+        resendable.forEach(
+                (commit, first) -> assertThat(table.commit(commit.toBuilder())).isEqualTo(first));
     }
 
     private void pin() {
@@ -150,7 +166,10 @@ final class TableModelTest {
             Pin pin = catalog.pins().pin(table.ref, OptionalLong.of(snapshotId), lease);
             model.pins.put(pin.getNumber(), new TableModel.Lease(snapshotId, model.nowMs + lease.toMillis()));
         } else {
-            assertRefused(Failure.EXPIRED, "expired", () -> catalog.pins().pin(table.ref, OptionalLong.of(snapshotId), lease));
+            assertRefused(
+                    Failure.EXPIRED,
+                    "expired",
+                    () -> catalog.pins().pin(table.ref, OptionalLong.of(snapshotId), lease));
         }
     }
 
@@ -164,7 +183,8 @@ final class TableModelTest {
             catalog.pins().release(table.id, number);
         } else {
             catalog.pins().renew(table.id, number, Duration.ofHours(1));
-            model.pins.put(number, new TableModel.Lease(lease.snapshotId(), Math.max(lease.endMs(), model.nowMs + 3_600_000)));
+            model.pins.put(
+                    number, new TableModel.Lease(lease.snapshotId(), Math.max(lease.endMs(), model.nowMs + 3_600_000)));
         }
     }
 
@@ -186,9 +206,13 @@ final class TableModelTest {
         long snapshotId = model.tags.getOrDefault("tag0", anySnapshot());
         if (model.isListed(snapshotId)) {
             model.restore(snapshotId);
-            assertThat(catalog.commits().restore(table.ref, snapshotId, List.of()).getSnapshotId()).isEqualTo(model.head());
+            assertThat(catalog.commits()
+                            .restore(table.ref, snapshotId, List.of())
+                            .getSnapshotId())
+                    .isEqualTo(model.head());
         } else {
-            assertRefused(Failure.EXPIRED, "expired", () -> catalog.commits().restore(table.ref, snapshotId, List.of()));
+            assertRefused(
+                    Failure.EXPIRED, "expired", () -> catalog.commits().restore(table.ref, snapshotId, List.of()));
         }
     }
 
@@ -204,7 +228,8 @@ final class TableModelTest {
     /** Expiry by age works in batches, so it may be up to a tenth of the period late. */
     private void followFloor() {
         long floor = table.head().getFloor();
-        assertThat(floor).isBetween(model.floorByAge(TableModel.MAX_AGE_MS * 11 / 10), model.floorByAge(TableModel.MAX_AGE_MS));
+        assertThat(floor)
+                .isBetween(model.floorByAge(TableModel.MAX_AGE_MS * 11 / 10), model.floorByAge(TableModel.MAX_AGE_MS));
         model.floor = floor;
     }
 
@@ -216,15 +241,25 @@ final class TableModelTest {
                 continue;
             }
             Set<String> expected = model.files(snapshotId).keySet();
-            List<FileEntry> listed = table.files(FileScan.newBuilder().setSnapshotId(snapshotId).setLimit(1 + random.nextInt(1 + expected.size())));
-            assertThat(listed.stream().map(FileEntry::getPath).sorted().toList()).isEqualTo(List.copyOf(expected));
+            List<FileEntry> listed = table.files(
+                    FileScan.newBuilder().setSnapshotId(snapshotId).setLimit(1 + random.nextInt(1 + expected.size())));
+            assertThat(listed.stream().map(FileEntry::getPath).sorted().toList())
+                    .isEqualTo(List.copyOf(expected));
             Totals.Builder totals = Totals.newBuilder();
             listed.forEach(file -> FileTotals.add(totals, file));
-            assertThat(catalog.tables().snapshot(TableRef.byId(table.id), snapshotId).getTotals()).isEqualTo(totals.build());
+            assertThat(catalog.tables()
+                            .snapshot(TableRef.byId(table.id), snapshotId)
+                            .getTotals())
+                    .isEqualTo(totals.build());
         }
-        assertThat(Sets.difference(model.neededPaths(), Set.copyOf(table.storedPaths()))).isEmpty();
-        long dataFiles = model.files(model.head()).values().stream().filter(TableModel::isData).count();
-        assertThat(catalog.tables().statistics(TableRef.byId(table.id)).getColumnsList().stream().mapToLong(ColumnStatistics::getNullCount).sum())
+        assertThat(Sets.difference(model.neededPaths(), Set.copyOf(table.storedPaths())))
+                .isEmpty();
+        long dataFiles = model.files(model.head()).values().stream()
+                .filter(TableModel::isData)
+                .count();
+        assertThat(catalog.tables().statistics(TableRef.byId(table.id)).getColumnsList().stream()
+                        .mapToLong(ColumnStatistics::getNullCount)
+                        .sum())
                 .isEqualTo(dataFiles);
     }
 
