@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.http.Resend;
@@ -23,6 +24,7 @@ public final class Admin {
     public record TenantStatus(String name, String state) {}
 
     /** For a tenant's tables that do not set their own. Null leaves a value to the defaults. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Retention(
             @Nullable Long maxSnapshotAgeMs,
             @Nullable Long minSnapshotsToKeep,
@@ -35,7 +37,7 @@ public final class Admin {
     }
 
     public TenantCredentials createTenant(String name) {
-        return Json.as(TenantCredentials.class, rest.send("POST", TENANTS, Map.of("name", name), Resend.NEVER));
+        return Json.as(TenantCredentials.class, rest.send("POST", TENANTS, Map.of("name", name), Resend.WITH_KEY));
     }
 
     /** A tenant that is being deleted is listed until nothing of it is left. */

@@ -5,6 +5,7 @@ import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
@@ -63,7 +64,7 @@ public final class Tenant {
                 .withName(table.name())
                 .withSchema(schema)
                 .withPartitionSpec(spec)
-                .setProperties(properties)
+                .setProperties(new HashMap<>(properties))
                 .build();
         JsonNode reply = rest.send("POST", route(table.namespace()).to("tables"), request, Resend.WITH_KEY);
         Layout layout = Layout.of(Json.as(LoadTableResponse.class, reply).tableMetadata());

@@ -155,7 +155,8 @@ final class Attempts {
         nextSendNanos =
                 elapsedNanos() + askedNanos + ThreadLocalRandom.current().nextLong(backoffNanos);
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
-        if (nextSendNanos > totalNanos && open.isEmpty()) {
+        // An attempt with no time left to be answered would only turn a certain refusal into an unknown outcome.
+        if (nextSendNanos > totalNanos - Math.min(silenceNanos, totalNanos / 2) && open.isEmpty()) {
             throw giveUp(trouble);
         }
     }

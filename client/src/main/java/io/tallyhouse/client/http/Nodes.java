@@ -89,7 +89,7 @@ public final class Nodes implements AutoCloseable {
                 .timeout(PROBE_INTERVAL)
                 .build();
         var _ = http.sendAsync(health, HttpResponse.BodyHandlers.discarding()).thenAccept(reply -> {
-            if (reply.statusCode() < 500) {
+            if (reply.statusCode() < Failure.UNAVAILABLE.httpStatus()) {
                 trust(node);
             }
         });

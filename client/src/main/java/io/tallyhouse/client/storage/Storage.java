@@ -57,22 +57,34 @@ public final class Storage {
         put(location, BodyPublishers.ofFile(file), MoreFiles.asByteSource(file).hash(Hashing.crc32c()));
     }
 
+    public long sizeBytes(String location) {
+        return send("HEAD", location, Map.of(), BodyPublishers.noBody(), 0)
+                .headers()
+                .firstValueAsLong("Content-Length")
+                .orElseThrow();
+    }
+
     /** Reads in ranges, each from any node, so it outlives the node that it began on. */
     public InputFile open(String location, long sizeBytes) {
         return new RemoteFile(this, location, sizeBytes);
     }
 
+    /** With it, the store refuses content that was damaged on its way. */
+    public static Map<String, String> checksumHeader(HashCode crc32c) {
+        return Map.of("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(Ints.toByteArray(crc32c.asInt())));
+    }
+
     private void put(String location, BodyPublisher content, HashCode crc32c) {
-        String checksum = Base64.getEncoder().encodeToString(Ints.toByteArray(crc32c.asInt()));
-        send("PUT", location, Map.of("x-amz-checksum-crc32c", checksum), content, content.contentLength());
+        send("PUT", location, checksumHeader(crc32c), content, content.contentLength());
     }
 
     private byte[] read(String location, long offset, int length) {
         Map<String, String> range = Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1));
-        return send("GET", location, range, BodyPublishers.noBody(), length);
+        return send("GET", location, range, BodyPublishers.noBody(), length).body();
     }
 
-    private byte[] send(String method, String location, Map<String, String> headers, BodyPublisher body, long bytes) {
+    private HttpResponse<byte[]> send(
+            String method, String location, Map<String, String> headers, BodyPublisher body, long bytes) {
         if (!location.startsWith(TableId.BUCKET_URI)) {
             throw Failure.INVALID.because(location + " is not under " + TableId.BUCKET_URI);
         }
@@ -93,7 +105,7 @@ public final class Storage {
                     return request.build();
                 },
                 reply -> refusal(location, reply));
-        return nodes.send(current.endpoints(), exchange).body();
+        return nodes.send(current.endpoints(), exchange);
     }
 
     private static RequestException refusal(String location, HttpResponse<byte[]> reply) {

@@ -39,7 +39,7 @@ public record StorageKeys(StorageCredentials credentials, String region, List<UR
         return remaining.compareTo(SHORTEST_LIFE) < 0 ? SHORTEST_LIFE : remaining;
     }
 
-    /** The headers that sign a request, {@code Host} among them. The store refuses a body with another checksum. */
+    /** The headers that sign a request, {@code Host} among them. */
     public Map<String, List<String>> sign(String method, URI object, Map<String, String> headers) {
         SdkHttpRequest.Builder request =
                 SdkHttpRequest.builder().method(SdkHttpMethod.fromValue(method)).uri(object);
