@@ -1,0 +1,125 @@
+package io.tallyhouse.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.OperatingSystemMXBean;
+import io.tallyhouse.bench.load.ScratchCluster;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.node.client.ClusterOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** What all benchmarks share: the cluster to run on, and the report's way out. Exits with 1 if a check fails. */
+abstract class Benchmark implements Callable<Integer> {
+    static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /** Written as JSON, and summed up for the terminal. */
+    interface Report {
+        boolean passed();
+
+        void print(PrintWriter out);
+    }
+
+    @Spec
+    CommandSpec spec;
+
+    @Option(names = "--json", paramLabel = "F", description = "Write the full report here.")
+    @Nullable
+    Path jsonFile;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The size of its own cluster (default: 3).")
+    int nodes = 3;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for its own cluster.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--scratch",
+            paramLabel = "D",
+            description = "Where its own cluster keeps its data meanwhile (default: ${DEFAULT-VALUE}).")
+    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Mixin
+    ClusterOptions given;
+
+    /** Checks the options, before a cluster is started for nothing. */
+    abstract Workload workload();
+
+    abstract Report run(Target target, Workload workload) throws InterruptedException;
+
+    /** For its own cluster, under those of {@code --set}. */
+    Map<String, String> defaultSettings() {
+        return Map.of();
+    }
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        Workload workload = workload();
+        if (given.isGiven() && !settings.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "--set is only for a benchmark's own cluster");
+        }
+        if (jsonFile != null
+                && !Files.isWritable(
+                        Objects.requireNonNull(jsonFile.toAbsolutePath().getParent()))) {
+            throw new IOException("cannot write " + jsonFile);
+        }
+        try (Target target = open()) {
+            Report report = run(target, workload);
+            report.print(spec.commandLine().getOut());
+            if (jsonFile != null) {
+                ObjectNode json = Json.MAPPER
+                        .createObjectNode()
+                        .put("benchmark", spec.name())
+                        .put("passed", report.passed());
+                json.putPOJO("setup", setup(target))
+                        .putPOJO("workload", workload)
+                        .setAll(Json.MAPPER.<ObjectNode>valueToTree(report));
+                Files.writeString(jsonFile, json.toPrettyString() + "\n");
+            }
+            return report.passed() ? 0 : 1;
+        }
+    }
+
+    private Target open() throws IOException, InterruptedException {
+        PrintWriter progress = spec.commandLine().getErr();
+        if (given.isGiven()) {
+            return Target.given(given.urls(), given.adminToken(), progress);
+        }
+        defaultSettings().forEach(settings::putIfAbsent);
+        progress.printf("Starting %d nodes under %s%n", nodes, scratch);
+        return Target.own(ScratchCluster.start(scratch, nodes, settings, List.of()), progress);
+    }
+
+    private ObjectNode setup(Target target) throws IOException {
+        ObjectNode setup = Json.MAPPER
+                .createObjectNode()
+                .put("cores", CORES)
+                .put(
+                        "memory-bytes",
+                        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                                .getTotalMemorySize())
+                .put("java", Runtime.version().toString())
+                .put("nodes", target.urls().size())
+                .put("own-cluster", !given.isGiven());
+        // On tmpfs a sync costs nothing, which a reader of the figures must know.
+        return given.isGiven()
+                ? setup
+                : setup.put("file-system", Files.getFileStore(scratch).type())
+                        .set("settings", Json.MAPPER.valueToTree(settings));
+    }
+}

@@ -1,0 +1,120 @@
+package io.tallyhouse.bench.data;
+
+import java.time.LocalDate;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types.NestedField;
+
+/**
+ * A small file of events that follows from a few numbers, so that nothing need be kept between its upload and its
+ * commit. Its rows have the ids {@code serial * rows} and up, by which they can be found again after compaction.
+ */
+public record EventFile(int serial, long timeMicros, int columns, int rows) {
+    public static final String TIME_COLUMN = "event_time";
+    public static final String ID_COLUMN = "event_id";
+
+    private static final String PATH_PREFIX = "/data/bench-";
+    private static final String PATH_SUFFIX = ".parquet";
+    private static final HexFormat HEX = HexFormat.of().withUpperCase();
+
+    public static Schema schema(int columns) {
+        return new Schema(IntStream.range(0, columns)
+                .mapToObj(column -> NestedField.required(
+                        column + 1, columnName(column), ColumnKind.at(column).type()))
+                .toList());
+    }
+
+    public static PartitionSpec spec(Schema schema) {
+        return PartitionSpec.builderFor(schema).day(TIME_COLUMN).build();
+    }
+
+    /** Empty for a file that compaction wrote. */
+    public static Optional<Integer> serialOf(String location) {
+        int at = location.lastIndexOf(PATH_PREFIX);
+        return at < 0
+                ? Optional.empty()
+                : Optional.of(Integer.parseInt(
+                        location, at + PATH_PREFIX.length(), location.length() - PATH_SUFFIX.length(), 10));
+    }
+
+    public static LongStream ids(int serial, long rows) {
+        return LongStream.range(serial * rows, (serial + 1) * rows);
+    }
+
+    public String location(String tableLocation) {
+        return tableLocation + PATH_PREFIX + serial + PATH_SUFFIX;
+    }
+
+    public byte[] parquet() {
+        return PlainParquet.write(this);
+    }
+
+    /** Iceberg's JSON for this file, with true statistics for every column. */
+    public void describe(StringBuilder json, String tableLocation, int sizeBytes) {
+        json.append("{\"content\":\"data\",\"file-format\":\"parquet\",\"spec-id\":0,\"file-path\":\"")
+                .append(location(tableLocation))
+                .append("\",\"partition\":[\"")
+                .append(LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(timeMicros)))
+                .append("\"],\"record-count\":")
+                .append(rows)
+                .append(",\"file-size-in-bytes\":")
+                .append(sizeBytes);
+        byColumn(json, "value-counts", _ -> json.append(rows));
+        byColumn(json, "null-value-counts", _ -> json.append(0));
+        byColumn(
+                json,
+                "lower-bounds",
+                column -> HEX.formatHex(json.append('"'), lowerBound(column)).append('"'));
+        byColumn(
+                json,
+                "upper-bounds",
+                column -> HEX.formatHex(json.append('"'), upperBound(column)).append('"'));
+        json.append('}');
+    }
+
+    static String columnName(int column) {
+        return switch (column) {
+            case 0 -> TIME_COLUMN;
+            case 1 -> ID_COLUMN;
+            default -> "property_" + column;
+        };
+    }
+
+    /** Values never fall from row to row, so the first and last are the bounds. */
+    byte[] value(int column, int row) {
+        long mixed = (serial + 1L) * 0x9E3779B97F4A7C15L * (2L * column + 1);
+        long number = switch (column) {
+            case 0 -> timeMicros;
+            case 1 -> (long) serial * rows + row;
+            default -> (mixed >>> 33) + row * (mixed >>> 12 & 0xFFFFF);
+        };
+        return ColumnKind.at(column).bytes(number);
+    }
+
+    byte[] lowerBound(int column) {
+        return value(column, 0);
+    }
+
+    byte[] upperBound(int column) {
+        return value(column, rows - 1);
+    }
+
+    private void byColumn(StringBuilder json, String name, IntConsumer appendValue) {
+        json.append(",\"").append(name).append("\":{\"keys\":[1");
+        for (int column = 1; column < columns; column++) {
+            json.append(',').append(column + 1);
+        }
+        json.append("],\"values\":[");
+        for (int column = 0; column < columns; column++) {
+            appendValue.accept(column);
+            json.append(column + 1 < columns ? ',' : ']');
+        }
+        json.append('}');
+    }
+}

@@ -1,0 +1,63 @@
+package io.tallyhouse.bench.http;
+
+import com.google.common.collect.Streams;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Sends each request once, without waiting, over kept connections. The Java client would resend, which hides what a
+ * benchmark must count.
+ */
+public final class Driver implements AutoCloseable {
+    /** A request that has waited this long, for a connection or for its reply, is given up. */
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private static final int CONNECTIONS_PER_NODE = 512;
+
+    private final int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("driver", true), NioIoHandler.newFactory());
+    private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
+
+    /** The request is built on a driver thread, and the future completes on it, so neither may block. */
+    public CompletableFuture<Reply> send(URI node, Supplier<ByteBuf> request) {
+        return lanes.computeIfAbsent(node, this::openLanes)
+                .get(ThreadLocalRandom.current().nextInt(threads))
+                .send(request);
+    }
+
+    private List<Lane> openLanes(URI node) {
+        if (!node.getScheme().equals("http")) {
+            throw new IllegalArgumentException("benchmarks speak plain HTTP, which " + node + " does not");
+        }
+        Bootstrap dialler = new Bootstrap()
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .remoteAddress(new InetSocketAddress(node.getHost(), node.getPort() < 0 ? 80 : node.getPort()));
+        return Streams.stream(group)
+                .map(thread -> new Lane((EventLoop) thread, dialler, CONNECTIONS_PER_NODE / threads))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,72 @@
+package io.tallyhouse.bench.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.http.RawRequest;
+import io.tallyhouse.bench.http.Reply;
+import java.net.URI;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Sends a plan's commits through HTTP, each with its tenant's token and its own request key. */
+final class Commits {
+    private final Driver driver;
+    private final Fleet fleet;
+    private final Plan plan;
+    private final Uploads uploads;
+    private final Leaders leaders;
+    private final boolean viaAnyNode;
+    private final long keySalt = ThreadLocalRandom.current().nextLong();
+
+    Commits(Target target, Fleet fleet, Plan plan, Uploads uploads, boolean viaAnyNode) {
+        this.driver = target.driver();
+        this.fleet = fleet;
+        this.plan = plan;
+        this.uploads = uploads;
+        this.leaders = new Leaders(target.urls());
+        this.viaAnyNode = viaAnyNode;
+    }
+
+    /** The same commit and start always make the same request, so calling again is a resend. */
+    CompletableFuture<Reply> send(int index, Instant runStart) {
+        Plan.Entry commit = plan.commit(index);
+        Fleet.Member member = fleet.tables().get(commit.table());
+        URI node = viaAnyNode ? leaders.any() : leaders.of(member.shard());
+        long dueMs = runStart.toEpochMilli() + TimeUnit.NANOSECONDS.toMillis(commit.dueNanos());
+        return driver.send(node, () -> request(node, member, commit, key(dueMs, index)))
+                .thenApply(reply -> {
+                    leaders.learn(member.shard(), node, reply);
+                    return reply;
+                });
+    }
+
+    private ByteBuf request(URI node, Fleet.Member member, Plan.Entry commit, UUID key) {
+        StringBuilder json = new StringBuilder(1280)
+                .append("{\"table-uuid\":\"")
+                .append(member.table().uuid())
+                .append("\",\"operation\":\"append\",\"add-files\":[");
+        for (int ordinal = 0; ordinal < commit.files(); ordinal++) {
+            EventFile file = plan.file(commit, ordinal);
+            file.describe(json, member.table().location(), uploads.sizeBytes(file));
+            json.append(ordinal + 1 < commit.files() ? "," : "]}");
+        }
+        return new RawRequest("POST", member.commitPath())
+                .to(node, member.tenant().token())
+                .header("Content-Type", "application/json")
+                .header("Idempotency-Key", key)
+                .body(json.toString().getBytes(US_ASCII));
+    }
+
+    /** A UUIDv7, whose other bits look as random as a real writer's. */
+    private UUID key(long timeMs, int index) {
+        SplittableRandom random = new SplittableRandom(keySalt + index);
+        return new UUID(timeMs << 16 | 0x7000 | random.nextInt(0x1000), random.nextLong() >>> 2 | Long.MIN_VALUE);
+    }
+}

@@ -1,0 +1,48 @@
+package io.tallyhouse.bench.load;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tallyhouse.bench.http.Driver;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+
+/** Percentiles in which a miss counts as the longest wait that the generator allows. */
+public record Latency(
+        long count,
+        long misses,
+        @JsonProperty("p50-ms") double p50Ms,
+        @JsonProperty("p99-ms") double p99Ms,
+        @JsonProperty("p99.9-ms") double p999Ms,
+        double maxMs) {
+
+    /** A negative time is a miss. */
+    public static Latency of(LongStream nanos) {
+        Histogram micros = new Histogram(3);
+        LongAdder misses = new LongAdder();
+        nanos.forEach(time -> {
+            misses.add(time < 0 ? 1 : 0);
+            micros.recordValue((time < 0 ? Driver.PATIENCE.toNanos() : time) / 1000);
+        });
+        return new Latency(
+                micros.getTotalCount(),
+                misses.sum(),
+                micros.getValueAtPercentile(50) / 1e3,
+                micros.getValueAtPercentile(99) / 1e3,
+                micros.getValueAtPercentile(99.9) / 1e3,
+                micros.getMaxValue() / 1e3);
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "p50 %.2f  p99 %.2f  p99.9 %.2f  max %.1f ms  (%,d, of which %,d missed)",
+                p50Ms,
+                p99Ms,
+                p999Ms,
+                maxMs,
+                count,
+                misses);
+    }
+}

@@ -1,0 +1,31 @@
+package io.tallyhouse.bench.load;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.locks.LockSupport;
+
+/** A run's time, which starts on a tick of the wall clock, so that separate generators burst together. */
+public record RunClock(Instant start, long startNanos) {
+    public static RunClock startingSoon(Workload workload) {
+        long tickMs = Math.max(1, workload.tickMs());
+        Instant now = Instant.now();
+        Instant start = Instant.ofEpochMilli((now.toEpochMilli() + 100) / tickMs * tickMs + tickMs);
+        return new RunClock(
+                start, System.nanoTime() + Duration.between(now, start).toNanos());
+    }
+
+    public long elapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    /** Returns that moment of the run as a {@link System#nanoTime}. */
+    public long awaitUnlessPast(long runNanos) throws InterruptedException {
+        for (long leftNanos; (leftNanos = runNanos - elapsedNanos()) > 0; ) {
+            LockSupport.parkNanos(leftNanos);
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+        }
+        return startNanos + runNanos;
+    }
+}

@@ -1,0 +1,90 @@
+package io.tallyhouse.bench.load;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.client.FileListing;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+
+/** Compares one table with the answers that its commits got. */
+record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, long keptFromMicros) {
+    List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        if (commits.stream().anyMatch(ledger::isUnknown)) {
+            problems.add("a commit's outcome is still unknown after resending it");
+        }
+        List<Integer> acknowledged =
+                commits.stream().filter(commit -> ledger.snapshotId(commit) > 0).toList();
+        long[] snapshotIds = acknowledged.stream()
+                .mapToLong(ledger::snapshotId)
+                .distinct()
+                .sorted()
+                .toArray();
+        if (snapshotIds.length < acknowledged.size()) {
+            problems.add("two commits were given one snapshot id");
+        }
+        FileListing listing = table.files(kept());
+        if (snapshotIds.length > 0 && listing.snapshotId() < snapshotIds[snapshotIds.length - 1]) {
+            problems.add("the head is older than an acknowledged snapshot");
+        }
+        long[] expected = acknowledged.stream()
+                .map(plan::commit)
+                .flatMapToLong(this::keptIds)
+                .sorted()
+                .toArray();
+        long[] found = foundIds(listing.dataFiles()).sorted().toArray();
+        int at = Arrays.mismatch(expected, found);
+        if (at >= 0) {
+            boolean missing = at == found.length || (at < expected.length && expected[at] < found[at]);
+            problems.add(
+                    missing
+                            ? "the acknowledged row " + expected[at] + " is missing"
+                            : "the row " + found[at] + " is there twice, or was never acknowledged");
+        }
+        return problems.stream()
+                .map(problem -> table.name() + " (" + table.uuid() + "): " + problem)
+                .toList();
+    }
+
+    private Expression kept() {
+        return keptFromMicros == 0
+                ? Expressions.alwaysTrue()
+                : Expressions.greaterThanOrEqual(EventFile.TIME_COLUMN, keptFromMicros);
+    }
+
+    private LongStream keptIds(Plan.Entry commit) {
+        return IntStream.range(0, commit.files())
+                .mapToObj(ordinal -> plan.file(commit, ordinal))
+                .filter(file -> file.timeMicros() >= keptFromMicros)
+                .flatMapToLong(file -> EventFile.ids(file.serial(), file.rows()));
+    }
+
+    /** A file of ours tells its rows by its name. Once compaction has been at work, the rows themselves are read. */
+    private LongStream foundIds(List<DataFile> files) {
+        if (files.stream().allMatch(file -> EventFile.serialOf(file.location()).isPresent())) {
+            return files.stream()
+                    .flatMapToLong(file ->
+                            EventFile.ids(EventFile.serialOf(file.location()).orElseThrow(), file.recordCount()));
+        }
+        try (Pin pin = table.pin();
+                CloseableIterable<Record> rows = pin.rows(kept())) {
+            return Arrays.stream(Streams.stream(rows)
+                    .mapToLong(row -> (Long) row.getField(EventFile.ID_COLUMN))
+                    .toArray());
+        } catch (IOException failed) {
+            throw new UncheckedIOException(failed);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.tallyhouse.bench.load;
+
+import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.http.RawRequest;
+import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.model.Futures;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster under test. Closing it deletes the tenants that a run made on someone's own cluster. */
+public final class Target implements AutoCloseable {
+    private final List<URI> urls;
+    private final String adminToken;
+    private final PrintWriter progress;
+    private final @Nullable ScratchCluster own;
+    private final Tallyhouse house;
+    private final Driver driver = new Driver();
+    private final String tenantPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
+    private final AtomicInteger tenantsNamed = new AtomicInteger();
+    private final List<String> tenants = Collections.synchronizedList(new ArrayList<>());
+
+    private Target(List<URI> urls, String adminToken, PrintWriter progress, @Nullable ScratchCluster own) {
+        this.urls = urls;
+        this.adminToken = adminToken;
+        this.progress = progress;
+        this.own = own;
+        // Preparation keeps the cluster busy on purpose, and a slow answer is then no reason to ask twice.
+        this.house = Tallyhouse.connect(urls, new Timeouts(Duration.ofSeconds(3), Duration.ofMinutes(2)));
+    }
+
+    public static Target given(List<URI> urls, String adminToken, PrintWriter progress) {
+        return new Target(urls, adminToken, progress, null);
+    }
+
+    /** Takes over the cluster, and ends it when closed. */
+    public static Target own(ScratchCluster cluster, PrintWriter progress) {
+        return new Target(cluster.urls(), cluster.nodes().adminToken(), progress, cluster);
+    }
+
+    public List<URI> urls() {
+        return urls;
+    }
+
+    public Driver driver() {
+        return driver;
+    }
+
+    public PrintWriter progress() {
+        return progress;
+    }
+
+    public Admin admin() {
+        return house.admin(adminToken);
+    }
+
+    public Tenant createTenant() {
+        TenantCredentials credentials = admin().createTenant(tenantPrefix + tenantsNamed.getAndIncrement());
+        tenants.add(credentials.name());
+        return house.tenant(credentials);
+    }
+
+    /** The metrics of the nodes that answer. */
+    public Metrics metrics() {
+        return new Metrics(urls.stream()
+                .map(node -> driver.send(
+                        node,
+                        () -> new RawRequest("GET", "/metrics")
+                                .to(node, adminToken)
+                                .body(new byte[0])))
+                .toList()
+                .stream()
+                .map(Futures::await)
+                .filter(Reply::isSuccess)
+                .map(Reply::text)
+                .toList());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (own;
+                house;
+                driver) {
+            if (own == null) {
+                Parallel.forEach(
+                        "Deleting tenants",
+                        tenants.size(),
+                        Parallel.callers(),
+                        progress,
+                        index -> admin().deleteTenant(tenants.get(index)));
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.tallyhouse.bench.load;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** One time for each commit of a plan. They are kept singly, so a report can slice them by time, tenant or table. */
+public final class Timings {
+    private static final long MISS = -1;
+    private static final int WORST_WINDOWS = 5;
+
+    /** The commits that were due in one second of the run. */
+    public record Window(long second, Latency latency) {}
+
+    private final Plan plan;
+    private final long[] nanos;
+
+    Timings(Plan plan) {
+        this.plan = plan;
+        this.nanos = new long[plan.commits()];
+    }
+
+    void record(int commit, boolean succeeded, long intendedNanos) {
+        nanos[commit] = succeeded ? System.nanoTime() - intendedNanos : MISS;
+    }
+
+    public Latency of(Predicate<Plan.Entry> which) {
+        return summarise(IntStream.range(0, nanos.length).filter(index -> which.test(plan.commit(index))));
+    }
+
+    public Latency between(long fromNanos, long toNanos) {
+        return of(commit -> commit.dueNanos() >= fromNanos && commit.dueNanos() < toNanos);
+    }
+
+    /** After the warm-up. */
+    public Latency timed() {
+        return between(plan.workload().warmUpNanos(), Long.MAX_VALUE);
+    }
+
+    /** The seconds after the warm-up with the highest p99, counted from its end. */
+    public List<Window> worstWindows() {
+        List<Window> windows = new ArrayList<>();
+        for (int from = 0, to = 0; from < nanos.length; from = to) {
+            while (to < nanos.length && second(to) == second(from)) {
+                to++;
+            }
+            if (second(from) >= 0) {
+                windows.add(new Window(second(from), summarise(IntStream.range(from, to))));
+            }
+        }
+        windows.sort(Comparator.comparingDouble(window -> -window.latency().p99Ms()));
+        return windows.subList(0, Math.min(WORST_WINDOWS, windows.size()));
+    }
+
+    private long second(int commit) {
+        return TimeUnit.NANOSECONDS.toSeconds(plan.commit(commit).dueNanos())
+                - plan.workload().warmUpSeconds();
+    }
+
+    private Latency summarise(IntStream commits) {
+        return Latency.of(commits.mapToLong(commit -> nanos[commit]));
+    }
+}

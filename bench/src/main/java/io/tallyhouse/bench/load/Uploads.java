@@ -1,0 +1,66 @@
+package io.tallyhouse.bench.load;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.http.RawRequest;
+import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Puts a plan's files in the store, signed with their tables' vended credentials. */
+final class Uploads {
+    private static final int ATTEMPTS = 20;
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    private final Driver driver;
+    private final int[] sizeBytes;
+
+    Uploads(Driver driver, Plan plan) {
+        this.driver = driver;
+        this.sizeBytes = new int[plan.files()];
+    }
+
+    int sizeBytes(EventFile file) {
+        return sizeBytes[file.serial()];
+    }
+
+    /** One attempt. It builds and signs on the calling thread, which should not be one of the driver's. */
+    CompletableFuture<Reply> start(Table table, EventFile file) {
+        byte[] content = file.parquet();
+        sizeBytes[file.serial()] = content.length;
+        StorageKeys keys = table.storage().keys();
+        URI endpoint = keys.endpoints()
+                .get(ThreadLocalRandom.current().nextInt(keys.endpoints().size()));
+        String path = file.location(table.location()).substring("s3:/".length());
+        RawRequest request = new RawRequest("PUT", path);
+        keys.sign(
+                        "PUT",
+                        URI.create(endpoint + path),
+                        Storage.checksumHeader(Hashing.crc32c().hashBytes(content)))
+                .forEach((name, values) -> request.header(name, values.getFirst()));
+        return driver.send(endpoint, () -> request.body(content));
+    }
+
+    void putOrFail(Table table, EventFile file) {
+        for (int attempt = 1; ; attempt++) {
+            Reply reply = Futures.await(start(table, file));
+            if (reply.isSuccess()) {
+                return;
+            }
+            if (attempt == ATTEMPTS) {
+                throw Failure.UNAVAILABLE.because(
+                        "an upload failed %d times: %s %s".formatted(attempt, reply.kind(), reply.text()));
+            }
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+    }
+}

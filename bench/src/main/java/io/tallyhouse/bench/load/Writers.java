@@ -1,0 +1,168 @@
+package io.tallyhouse.bench.load;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.model.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+
+/** Runs a plan in an open loop: each commit starts when it is due, however many are still waiting for an answer. */
+public final class Writers {
+    private static final Duration SETTLE_LIMIT = Duration.ofMinutes(1);
+    private static final Duration SETTLE_PAUSE = Duration.ofMillis(250);
+
+    /**
+     * @param liveUploads each commit's files are uploaded when it is due, and it is sent once they are stored
+     * @param viaAnyNode commits go to a random node, not to their shard's leader
+     */
+    public record Style(boolean liveUploads, boolean viaAnyNode) {}
+
+    private final Target target;
+    private final Fleet fleet;
+    private final Plan plan;
+    private final Style style;
+    private final Uploads uploads;
+    private final Commits commits;
+    private final Ledger ledger;
+    private final Timings commitTimes;
+    private final Timings uploadTimes;
+    private final Timings lateness;
+    private final CountDownLatch unfinished;
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+
+    public Writers(Target target, Fleet fleet, Plan plan, Style style) {
+        this.target = target;
+        this.fleet = fleet;
+        this.plan = plan;
+        this.style = style;
+        this.uploads = new Uploads(target.driver(), plan);
+        this.commits = new Commits(target, fleet, plan, uploads, style.viaAnyNode());
+        this.ledger = new Ledger(plan.commits());
+        this.commitTimes = new Timings(plan);
+        this.uploadTimes = new Timings(plan);
+        this.lateness = new Timings(plan);
+        this.unfinished = new CountDownLatch(plan.commits());
+    }
+
+    /** Uploads every file as fast as the store takes them, unless uploads are live. */
+    public void prepare() {
+        if (style.liveUploads()) {
+            return;
+        }
+        Parallel.forEach(
+                "Uploading the files of commits", plan.commits(), 2 * Parallel.callers(), target.progress(), index -> {
+                    Plan.Entry commit = plan.commit(index);
+                    long startNanos = System.nanoTime();
+                    for (int ordinal = 0; ordinal < commit.files(); ordinal++) {
+                        uploads.putOrFail(table(commit), plan.file(commit, ordinal));
+                    }
+                    uploadTimes.record(index, true, startNanos);
+                });
+    }
+
+    /** Call on a platform thread. Returns when every commit has an answer, or has been given up. */
+    public void run(RunClock clock) throws InterruptedException {
+        for (int index = 0; index < plan.commits(); index++) {
+            long dueNanos = clock.awaitUnlessPast(plan.commit(index).dueNanos());
+            if (failure.get() != null) {
+                unfinished.countDown();
+                continue;
+            }
+            start(index, dueNanos, clock);
+            lateness.record(index, true, dueNanos);
+        }
+        unfinished.await();
+        if (failure.get() != null) {
+            throw new IllegalStateException("the generator failed", failure.get());
+        }
+        settle(clock);
+    }
+
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    public Timings commitTimes() {
+        return commitTimes;
+    }
+
+    /** For all of a commit's files together. */
+    public Timings uploadTimes() {
+        return uploadTimes;
+    }
+
+    /** How long after its due time the generator got round to each commit. It is part of the other times. */
+    public Timings lateness() {
+        return lateness;
+    }
+
+    private void start(int index, long dueNanos, RunClock clock) {
+        CompletableFuture<?> done = style.liveUploads()
+                ? CompletableFuture.runAsync(() -> uploadAndCommit(index, dueNanos, clock), Thread::startVirtualThread)
+                : commit(index, dueNanos, clock);
+        var _ = done.whenComplete((_, bug) -> {
+            if (bug != null) {
+                failure.compareAndSet(null, bug);
+            }
+            unfinished.countDown();
+        });
+    }
+
+    private void uploadAndCommit(int index, long dueNanos, RunClock clock) {
+        Plan.Entry commit = plan.commit(index);
+        List<CompletableFuture<Reply>> started = IntStream.range(0, commit.files())
+                .mapToObj(ordinal -> uploads.start(table(commit), plan.file(commit, ordinal)))
+                .toList();
+        Optional<Reply> failed = started.stream()
+                .map(Futures::await)
+                .filter(reply -> !reply.isSuccess())
+                .findFirst();
+        uploadTimes.record(index, failed.isEmpty(), dueNanos);
+        if (failed.isPresent()) {
+            ledger.countMiss("upload", failed.get());
+            commitTimes.record(index, false, dueNanos);
+        } else {
+            Futures.await(commit(index, System.nanoTime(), clock));
+        }
+    }
+
+    private CompletableFuture<Void> commit(int index, long intendedNanos, RunClock clock) {
+        return commits.send(index, clock.start()).thenAccept(reply -> {
+            commitTimes.record(index, reply.isSuccess(), intendedNanos);
+            ledger.record(index, reply);
+            if (!reply.isSuccess()) {
+                ledger.countMiss("commit", reply);
+            }
+        });
+    }
+
+    /** Resends each commit of unknown outcome with its key, so that the check can be exact. It stays a miss. */
+    private void settle(RunClock clock) {
+        int[] unknown =
+                IntStream.range(0, plan.commits()).filter(ledger::isUnknown).toArray();
+        if (unknown.length == 0) {
+            return;
+        }
+        long deadlineNanos = System.nanoTime() + SETTLE_LIMIT.toNanos();
+        Parallel.forEach(
+                "Resending commits of unknown outcome", unknown.length, Parallel.callers(), target.progress(), at -> {
+                    while (ledger.isUnknown(unknown[at]) && System.nanoTime() - deadlineNanos < 0) {
+                        Reply reply = Futures.await(commits.send(unknown[at], clock.start()));
+                        ledger.record(unknown[at], reply);
+                        if (!reply.isSuccess()) {
+                            Uninterruptibles.sleepUninterruptibly(SETTLE_PAUSE);
+                        }
+                    }
+                });
+    }
+
+    private Table table(Plan.Entry commit) {
+        return fleet.tables().get(commit.table()).table();
+    }
+}

@@ -1,0 +1,61 @@
+package io.tallyhouse.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.bench.http.Driver;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PlanTest {
+    @Test
+    void commitsComeAtTheRateInOrderWithFilesOfTheirOwnAndFavourTheFirstTables() {
+        List<Plan.Entry> commits = commits(0);
+
+        assertThat(commits.stream().filter(commit -> commit.dueNanos() >= 3e9).count())
+                .isBetween(49_000L, 51_000L);
+        assertThat(commits)
+                .isSortedAccordingTo(Comparator.comparingLong(Plan.Entry::dueNanos))
+                .isEqualTo(commits(0));
+        for (int index = 1; index < commits.size(); index++) {
+            assertThat(commits.get(index).firstFile())
+                    .isEqualTo(commits.get(index - 1).firstFile()
+                            + commits.get(index - 1).files());
+        }
+        Map<Integer, Long> byTable =
+                commits.stream().collect(Collectors.groupingBy(Plan.Entry::table, Collectors.counting()));
+        assertThat(byTable).hasSize(100);
+        assertThat(byTable.get(0)).isGreaterThan(20 * byTable.get(99));
+    }
+
+    @Test
+    void burstsFallOnTicksOfTheWallClock() {
+        assertThat(commits(500).stream().map(Plan.Entry::dueNanos).distinct())
+                .hasSize(26)
+                .allMatch(nanos -> nanos % 500_000_000 == 0);
+        assertThat(RunClock.startingSoon(workload(500)).start().toEpochMilli() % 500)
+                .isZero();
+    }
+
+    @Test
+    void refusalsCountAsTheSlowestCommitsHoweverQuickTheyWere() {
+        Latency latency = Latency.of(LongStream.range(0, 1000).map(index -> index < 20 ? -1 : 1_000_000));
+
+        assertThat(latency.misses()).isEqualTo(20);
+        assertThat(latency.p50Ms()).isEqualTo(1.0);
+        assertThat(latency.p99Ms()).isGreaterThanOrEqualTo(Driver.PATIENCE.toMillis());
+    }
+
+    private static List<Plan.Entry> commits(int tickMs) {
+        Plan plan = new Plan(workload(tickMs));
+        return IntStream.range(0, plan.commits()).mapToObj(plan::commit).toList();
+    }
+
+    private static Workload workload(int tickMs) {
+        return new Workload(5000, 10, 3, 10, 100, 0.8, 10, 10, 1, 0.01, 4, tickMs, 86_400, 1);
+    }
+}

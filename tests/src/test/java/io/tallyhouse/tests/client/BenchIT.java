@@ -1,0 +1,117 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.load.RunClock;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.TimedRun;
+import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.bench.load.WriterReport;
+import io.tallyhouse.bench.load.Writers;
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.FileListing;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3);
+
+    private static final PrintWriter QUIET = new PrintWriter(new StringWriter());
+
+    @Test
+    void theCommitBenchmarkReportsAndChecksOnAGivenCluster(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+
+        Run.of(
+                        "bench commit --rate 50 --seconds 3 --warm-up 1 --tables 10 --files 2 --dir",
+                        CLUSTER.directory(),
+                        "--json",
+                        file)
+                .lines();
+
+        JsonNode report = Json.read(Files.readAllBytes(file));
+        assertThat(report.at("/commit/count").asLong()).isBetween(110L, 190L);
+        assertThat(report.at("/commit/p99-ms").asDouble()).isPositive();
+        assertThat(report.at("/upload/latency/p50-ms").asDouble()).isPositive();
+        assertThat(report.at("/server-cpu-micros-per-commit").asLong()).isPositive();
+        assertThat(report.at("/check/acknowledged").asLong()).isGreaterThan(110);
+        assertThat(report.at("/check/passed").asBoolean()).isTrue();
+    }
+
+    @Test
+    void theCheckNoticesALostCommitAndAStrayRow() throws Exception {
+        try (Target target = target()) {
+            TimedRun run = prepare(target, 1);
+            run.measure(RunClock.startingSoon(run.plan().workload()));
+            assertThat(run.check(0).problems()).isEmpty();
+            Table table = run.fleet().tables().getFirst().table();
+            FileListing before = table.files();
+
+            table.commit(
+                    Commit.delete(List.of(), List.of(before.paths().getFirst())).readAt(before.snapshotId()));
+            assertThat(run.check(0).problems()).singleElement().asString().contains("is missing");
+
+            table.restore(before.snapshotId());
+            try (Pin pin = table.pin()) {
+                table.append(Iterables.limit(pin.rows(), 1));
+            }
+            assertThat(run.check(0).problems()).singleElement().asString().contains("is there twice");
+        }
+    }
+
+    @Test
+    void aNodeThatHangsAndDiesShowsInTheMissesAndTheCheckStillHolds() throws Exception {
+        try (Target target = target()) {
+            TimedRun run = prepare(target, 8);
+            TestNode leader = CLUSTER.leaderOf(run.fleet().tables().getFirst().table());
+            RunClock clock = RunClock.startingSoon(run.plan().workload());
+            var fault = Executors.newVirtualThreadPerTaskExecutor().submit(() -> {
+                clock.awaitUnlessPast(TimeUnit.SECONDS.toNanos(2));
+                leader.pause();
+                Thread.sleep(Duration.ofSeconds(2));
+                leader.kill();
+                return null;
+            });
+
+            WriterReport report = run.measure(clock);
+            fault.get();
+
+            assertThat(report.commit().count()).isEqualTo(run.plan().commits());
+            assertThat(report.misses()).containsKey("commit: no reply");
+            assertThat(report.commit().p99Ms()).isGreaterThanOrEqualTo(Driver.PATIENCE.toMillis());
+            assertThat(run.check(0).problems()).isEmpty();
+        } finally {
+            CLUSTER.restartAndSettle();
+        }
+    }
+
+    private static Target target() {
+        return Target.given(CLUSTER.nodes().stream().map(TestNode::url).toList(), CLUSTER.adminToken(), QUIET);
+    }
+
+    private static TimedRun prepare(Target target, int seconds) {
+        Workload workload = new Workload(50, seconds, 0, 2, 4, 0.8, 10, 10, 1, 0, 4, 0, 86_400, 1);
+        return TimedRun.prepare(
+                target, workload, Map.of("compaction.enabled", "false"), new Writers.Style(false, false));
+    }
+}

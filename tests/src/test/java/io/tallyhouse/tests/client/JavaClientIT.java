@@ -1,0 +1,211 @@
+package io.tallyhouse.tests.client;
+
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.deletes.PositionDelete;
+import org.apache.iceberg.deletes.PositionDeleteWriter;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Types;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class JavaClientIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3);
+
+    private static final OffsetDateTime MIDNIGHT = OffsetDateTime.parse("2027-01-05T00:00:00Z");
+    private static final Map<String, String> UNCOMPACTED = Map.of("compaction.enabled", "false");
+
+    private final Tenant tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
+
+    @Test
+    void rowsSurviveEvolutionAndAreFilteredExactly() throws IOException {
+        Schema schema = new Schema(
+                required(1, "id", Types.IntegerType.get()),
+                optional(2, "at", Types.TimestampType.withZone()),
+                optional(3, "a b", Types.StringType.get()));
+        Table table = tenant.createTable(
+                name("odd /?#% é"),
+                schema,
+                PartitionSpec.builderFor(schema).day("at").build(),
+                UNCOMPACTED);
+        // More partitions than the writer keeps open.
+        table.append(IntStream.range(0, 140)
+                .mapToObj(id -> GenericRecord.create(table.schema())
+                        .copy("id", id, "at", MIDNIGHT.plusDays(id / 2), "a b", "x" + id))
+                .toList());
+        Record stale = GenericRecord.create(table.schema()).copy("id", 1);
+
+        table.updateSchema(update -> update.renameColumn("a b", "label").updateColumn("id", Types.LongType.get()));
+        table.updateSpec(update -> update.addField("label"));
+        table.append(List.of(GenericRecord.create(table.schema()).copy("id", 140L, "at", MIDNIGHT, "label", "a/b")));
+
+        Expression firstDay = Expressions.lessThan("at", MIDNIGHT.plusDays(1).toString());
+        assertThat(table.files().paths()).hasSize(71);
+        assertThat(table.files(firstDay).paths()).hasSize(2);
+        assertThat(column(table, Expressions.and(firstDay, Expressions.notEqual("id", 1)), "label"))
+                .containsExactlyInAnyOrder("x0", "a/b");
+        assertThat(table.statistics().columns().getFirst().upperBound().asLong())
+                .isEqualTo(140);
+        assertFails(Failure.INVALID, () -> table.append(List.of(stale)));
+        assertFails(Failure.INVALID, () -> table.files(Expressions.equal("gone", 1)));
+        assertFails(
+                Failure.INVALID, () -> table.updateSchema(update -> update.updateColumn("id", Types.StringType.get())));
+    }
+
+    @Test
+    void deletesReachOnlyTheRowsThatWereThereBeforeThem() throws IOException {
+        Table table = create("t", UNCOMPACTED);
+        List<DataFile> first = table.write(Events.rows(1, 2, 3));
+        table.commit(Commit.append(first));
+        DataFile keys = table.write(Events.rows(2)).getFirst();
+        DeleteFile byEquality = FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(keys.location())
+                .withFileSizeInBytes(keys.fileSizeInBytes())
+                .withRecordCount(1)
+                .build();
+
+        table.commit(Commit.delete(List.of(byEquality, byPosition(table, first.getFirst(), 0)), List.of())
+                .readAt(1));
+        assertThat(Events.readIds(table)).containsExactly(3L);
+
+        table.append(Events.rows(2));
+        assertThat(Events.readIds(table)).containsExactlyInAnyOrder(2L, 3L);
+    }
+
+    @Test
+    void eachModeLandsOrConflictsAndARestoreUndoesIt() {
+        Table table = create("t", UNCOMPACTED);
+        Commit first = Commit.append(table.write(Events.rows(1))).onBase(0).withSummary(Map.of("job", "7"));
+        assertThat(List.of(table.commit(first), table.commit(first))).containsOnly(1L);
+        table.tags().create("good one", 1);
+        List<String> read = table.files().paths();
+        table.append(Events.rows(2));
+
+        Commit overwrite = Commit.overwrite(table.write(Events.rows(3)), read);
+        assertFails(Failure.CONFLICT, () -> table.commit(overwrite.onBase(1)));
+        assertThat(table.commit(overwrite.readAt(1))).isEqualTo(3);
+        assertThat(Events.readIds(table)).containsExactlyInAnyOrder(2L, 3L);
+
+        assertThat(table.restore(table.tags().list().get("good one"))).isEqualTo(4);
+        assertThat(Events.readIds(table)).containsExactly(1L);
+        assertThat(table.snapshots().findFirst().orElseThrow().summary()).containsEntry("job", "7");
+    }
+
+    @Test
+    void aPinRenewsItselfThroughADropAndAnOldHandleNeverReachesTheNewTable() throws Exception {
+        Table table = create("t", Map.of());
+        table.append(Events.rows(1, 2));
+        Pin pin = table.pin(Duration.ofSeconds(3));
+        tenant.dropTable(table.name());
+        create("t", Map.of()).append(Events.rows(9));
+
+        Thread.sleep(Duration.ofSeconds(7));
+
+        assertThat(pin.rows()).map(row -> row.getField("id")).containsExactly(1L, 2L);
+        assertFails(Failure.NO_SUCH_TABLE, table::files);
+        assertFails(Failure.NO_SUCH_TABLE, () -> table.updateProperties(update -> update.set("a", "b")));
+        pin.close();
+        assertFails(Failure.EXPIRED, pin::files);
+    }
+
+    @Test
+    void uploadsCommitsAndReadsCarryOnWhileTheLeaderHangs() throws Exception {
+        Table table = create("t", Map.of());
+        long[] large = new SplittableRandom(1).longs(300_000).toArray();
+        table.append(Events.rows(large));
+        TestNode leader = CLUSTER.leaderOf(table);
+
+        leader.pause();
+        try {
+            LongStream.range(0, 10).forEach(id -> table.append(Events.rows(id)));
+            assertThat(Events.readIds(table)).hasSize(large.length + 10).doesNotHaveDuplicates();
+        } finally {
+            leader.resume();
+            CLUSTER.restartAndSettle();
+        }
+    }
+
+    @Test
+    void aDeletedTenantIsGoneInTheEnd() {
+        Admin admin = CLUSTER.admin();
+        assertThat(admin.tenants().map(Admin.TenantStatus::name)).contains(tenant.name());
+
+        admin.deleteTenant(tenant.name());
+
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> admin.tenant(tenant.name()).isEmpty());
+    }
+
+    private Table create(String name, Map<String, String> properties) {
+        return tenant.createTable(name(name), Events.SCHEMA, PartitionSpec.unpartitioned(), properties);
+    }
+
+    private static TableIdentifier name(String name) {
+        return TableIdentifier.of(Events.NAMESPACE, name);
+    }
+
+    private static DeleteFile byPosition(Table table, DataFile data, long position) throws IOException {
+        InMemoryOutputFile file = new InMemoryOutputFile(table.location() + "/data/deletes.parquet");
+        PositionDeleteWriter<Record> writer =
+                Parquet.writeDeletes(file).withSpec(table.spec()).buildPositionWriter();
+        try (writer) {
+            writer.write(PositionDelete.<Record>create().set(data.location(), position));
+        }
+        table.storage().put(file.location(), file.toByteArray());
+        return writer.toDeleteFile();
+    }
+
+    private static List<Object> column(Table table, Expression filter, String column) throws IOException {
+        try (Pin pin = table.pin();
+                CloseableIterable<Record> rows = pin.rows(filter)) {
+            return Streams.stream(rows).map(row -> row.getField(column)).toList();
+        }
+    }
+
+    private static void assertFails(Failure expected, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure())
+                                .as(refusal.getMessage())
+                                .isEqualTo(expected));
+    }
+}
