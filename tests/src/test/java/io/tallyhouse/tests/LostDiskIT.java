@@ -2,7 +2,6 @@ package io.tallyhouse.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
@@ -11,12 +10,11 @@ import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.Load;
-import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -62,14 +60,12 @@ class LostDiskIT {
             forgetful.start();
             absent.start();
 
-            await().atMost(TestCluster.PATIENCE)
-                    .ignoreExceptions()
-                    .until(() -> RawHttp.send("GET", absent.url().resolve("/health"), "", "") != null);
-            Timeouts brief = new Timeouts(Duration.ofSeconds(1), Duration.ofSeconds(8));
-            try (Tallyhouse survivors = Tallyhouse.connect(List.of(forgetful.url(), absent.url()), brief)) {
-                assertThatThrownBy(() -> survivors.tenant(tenant).table(early.name()))
-                        .hasFieldOrPropertyWithValue("failure", Failure.UNAVAILABLE);
+            absent.awaitListening();
+            if (disk == Disk.OLD) {
+                // With an empty one, it cannot even learn the cluster map.
+                forgetful.awaitListening();
             }
+            assertUnavailable(tenant, early);
 
             cluster.restartAndSettle();
             load.awaitCommits(10);
@@ -94,6 +90,36 @@ class LostDiskIT {
             cluster.node("node2").kill();
             load.awaitCommits(10);
             load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void afterARebootWithAPeerGoneForGoodItServesOnlyOnAnOperatorsWord() throws Exception {
+        TestNode rebooted = cluster.node("node2");
+        TenantCredentials tenant = cluster.newTenant();
+        Table early = Events.create(cluster.client().tenant(tenant), "events");
+        try (Load load = new Load(cluster)) {
+            cluster.node("node1").kill();
+            load.awaitCommits(5);
+            rebooted.powerOff();
+            rebooted.start();
+            rebooted.awaitListening();
+            assertUnavailable(tenant, early);
+
+            rebooted.stop();
+            rebooted.start("--vouch");
+            load.awaitCommits(10);
+            load.stopAndVerify();
+        }
+    }
+
+    /** Long enough for many elections, had the nodes that are up been willing to hold one. */
+    private void assertUnavailable(TenantCredentials tenant, Table table) {
+        Timeouts brief = new Timeouts(Duration.ofSeconds(1), Duration.ofSeconds(8));
+        try (Tallyhouse client =
+                Tallyhouse.connect(cluster.nodes().stream().map(TestNode::url).toList(), brief)) {
+            assertThatThrownBy(() -> client.tenant(tenant).table(table.name()))
+                    .hasFieldOrPropertyWithValue("failure", Failure.UNAVAILABLE);
         }
     }
 }

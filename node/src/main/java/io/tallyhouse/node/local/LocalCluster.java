@@ -106,9 +106,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts one node, if it is down, without waiting for it to serve. */
-    public synchronized void start(String node) throws IOException {
+    public synchronized void start(String node, String... options) throws IOException {
         if (process(node).isEmpty()) {
-            processes.start(node, layout.nodeIds().size());
+            processes.start(node, List.of(options));
             describe();
         }
     }

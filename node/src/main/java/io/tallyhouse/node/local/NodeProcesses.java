@@ -46,7 +46,7 @@ final class NodeProcesses {
         this.jvmOptions = List.copyOf(jvmOptions);
     }
 
-    void start(String node, int nodesOnMachine) throws IOException {
+    void start(String node, List<String> options) throws IOException {
         List<String> command = new ArrayList<>();
         if (lifetime == Lifetime.DETACHED) {
             // Both replace themselves with the node, keeping the pid. Only Linux has the first.
@@ -56,7 +56,7 @@ final class NodeProcesses {
         Resources.readLines(Resources.getResource(NodeProcesses.class, "jvm.options"), UTF_8).stream()
                 .filter(line -> line.startsWith("-"))
                 .forEach(command::add);
-        command.add("-Xmx" + heapMb(nodesOnMachine) + "m");
+        command.add("-Xmx" + heapMb(layout.nodeIds().size()) + "m");
         command.addAll(jvmOptions);
         Splitter.on(' ')
                 .omitEmptyStrings()
@@ -67,6 +67,7 @@ final class NodeProcesses {
                 "node",
                 "--config",
                 layout.configFile(node).toString()));
+        command.addAll(options);
 
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(layout.directory().toFile())

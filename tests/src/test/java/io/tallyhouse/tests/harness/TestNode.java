@@ -1,6 +1,7 @@
 package io.tallyhouse.tests.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -54,8 +55,15 @@ public final class TestNode {
     }
 
     /** Does not wait for it to serve; {@link TestCluster#restartAndSettle} does. */
-    public void start() throws IOException {
-        cluster.start(id());
+    public void start(String... options) throws IOException {
+        cluster.start(id(), options);
+    }
+
+    /** Waits until it answers HTTP, whether or not it is ready. */
+    public void awaitListening() {
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .untilAsserted(() -> RawHttp.send("GET", url().resolve("/health"), "", ""));
     }
 
     public void pause() throws IOException {
