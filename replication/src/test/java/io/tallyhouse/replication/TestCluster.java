@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -104,10 +105,17 @@ final class TestCluster implements AutoCloseable {
 
     /** Incompressible commands of 10 KB, in an entry each. */
     void fill(String via, int count) {
-        byte[] command = new byte[10_000];
-        for (int i = 0; i < count; i++) {
-            new Random(i).nextBytes(command);
-            Futures.await(node(via).groups().propose(GROUP, ByteString.copyFrom(command)));
+        for (int number = 1; number <= count; number++) {
+            Futures.await(node(via).groups().propose(GROUP, filler(number)));
+        }
+    }
+
+    /** The group's first commands are those of {@link #fill}. */
+    void assertFilled(String via, int count) {
+        for (int number = 1; number <= count; number++) {
+            assertThat(Futures.await(
+                            node(via).groups().query(GROUP, ByteString.copyFromUtf8(Integer.toString(number)))))
+                    .isEqualTo(filler(number));
         }
     }
 
@@ -139,6 +147,12 @@ final class TestCluster implements AutoCloseable {
             node.stop();
             Files.deleteIfExists(node.mark());
         }
+    }
+
+    private static ByteString filler(int number) {
+        byte[] command = new byte[10_000];
+        new Random(number).nextBytes(command);
+        return ByteString.copyFrom(command);
     }
 
     private void place(TestNode node) {

@@ -23,6 +23,8 @@ final class TestNode {
     private boolean running;
     FaultyPlatform platform;
     MeterRegistry metrics;
+    /** Probes and other calls still get through. */
+    volatile boolean losesRaftMessages;
 
     TestNode(String id, Path directory, InProcessNetwork network, Settings settings) {
         this.id = id;
@@ -34,8 +36,10 @@ final class TestNode {
     void start() {
         platform = new FaultyPlatform(settings);
         metrics = new SimpleMeterRegistry();
-        service = ReplicationService.start(directory, network.join(id), settings, metrics, platform);
+        service = ReplicationService.start(
+                directory, new LossyTransport(network.join(id), () -> losesRaftMessages), settings, metrics, platform);
         running = true;
+        losesRaftMessages = false;
     }
 
     boolean isRunning() {
@@ -52,6 +56,14 @@ final class TestNode {
 
     double count(String counter) {
         return metrics.counter("replication." + counter).count();
+    }
+
+    double logBytes() {
+        return metrics.get("replication.log.bytes").gauge().value();
+    }
+
+    double waitingGroups() {
+        return metrics.get("replication.groups.waiting").gauge().value();
     }
 
     void stop() {

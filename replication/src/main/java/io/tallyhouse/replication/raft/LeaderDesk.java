@@ -73,7 +73,7 @@ final class LeaderDesk {
 
     void tick() {
         proposals.expire();
-        queries.queue().refuseOverdue();
+        queries.expire();
         work();
     }
 

@@ -11,6 +11,8 @@ import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Reply;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +30,7 @@ final class Queries {
     private final LeaderClock clock;
     private final RequestQueue queue;
     private final Consumer<Throwable> halt;
+    private final Deque<List<RequestQueue.Request>> unconfirmed = new ArrayDeque<>();
 
     Queries(GroupContext context, RaftNodeImpl node, RowStore rows, LeaderClock clock, Consumer<Throwable> halt) {
         this.context = context;
@@ -47,8 +50,12 @@ final class Queries {
             return;
         }
         List<RequestQueue.Request> requests = queue.take(Integer.MAX_VALUE, Long.MAX_VALUE);
+        unconfirmed.add(requests);
         var _ = node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
                 .whenComplete((confirmed, _) -> {
+                    if (!unconfirmed.remove(requests)) {
+                        return;
+                    }
                     // After a failed apply MicroRaft counts entries that the rows lack.
                     if (confirmed != null
                             && confirmed.getCommitIndex() == rows.applied().getIndex()) {
@@ -57,6 +64,14 @@ final class Queries {
                         queue.answer(requests, Replies.NOT_LEADER);
                     }
                 });
+    }
+
+    /** MicroRaft lets a leader that hears only from learners stay, with its queries unconfirmed. */
+    void expire() {
+        queue.refuseOverdue();
+        while (!unconfirmed.isEmpty() && queue.isOverdue(unconfirmed.getFirst().getLast())) {
+            queue.answer(unconfirmed.removeFirst(), Replies.NOT_LEADER);
+        }
     }
 
     private void runAll(List<RequestQueue.Request> requests) {

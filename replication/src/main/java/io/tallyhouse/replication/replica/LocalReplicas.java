@@ -89,7 +89,7 @@ public final class LocalReplicas implements AutoCloseable {
         var _ = log.failure().thenAccept(problem -> {
             LOG.error("The shared log has failed; every replica has halted, until this node is restarted", problem);
             metrics.counter("replication.halts").increment(replicas.size());
-            replicas.values().forEach(Replica::close);
+            var _ = stop();
         });
         metrics.gauge("replication.groups.led", this, hosted -> hosted.led().size());
         metrics.gauge(
@@ -98,6 +98,10 @@ public final class LocalReplicas implements AutoCloseable {
                 hosted -> hosted.values().stream()
                         .filter(replica -> replica.raft().isEmpty())
                         .count());
+        metrics.gauge(
+                "replication.rows.bytes",
+                replicas,
+                hosted -> hosted.values().stream().mapToLong(Replica::rowBytes).sum());
         tidyLater();
     }
 

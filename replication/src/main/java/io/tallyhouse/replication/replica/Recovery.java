@@ -3,7 +3,6 @@ package io.tallyhouse.replication.replica;
 import io.tallyhouse.replication.raft.LogPoints;
 import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Member;
-import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Standing;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,21 +32,21 @@ final class Recovery {
         Standing newest = Collections.max(
                 all.stream().filter(Standing::hasEffective).toList(),
                 Comparator.comparing(Standing::getLast, LogPoints.ORDER));
-        boolean heardAll = true;
-        for (Members members : List.of(newest.getCommitted(), newest.getEffective())) {
-            List<Member> voters = members.getVotersList();
-            long silent = voters.size()
-                    - all.stream()
-                            .map(Standing::getSelf)
-                            .filter(voters::contains)
-                            .count();
-            boolean votes = voters.contains(own.getSelf());
-            if (silent > 0 && silent + (votes ? 1 : 0) >= commitQuorum(voters.size())) {
-                return Optional.empty();
-            }
-            heardAll &= silent == 0 || !votes;
-        }
         Verdict verdict = verdict(all, standing -> Stream.of(standing.getLast(), standing.getFloor()));
+        List<Member> heard = answers.stream().map(Standing::getSelf).toList();
+        List<Member> voters = newest.getEffective().getVotersList();
+        List<Member> earlierVoters = newest.getCommitted().getVotersList();
+        // If the last change is not known to be committed, a later leader may have undone it. But where nobody has
+        // heard of a later term, it is enough to know that no such leader can have been elected.
+        int earlierQuorum = verdict.term() > newest.getLast().getTerm()
+                ? commitQuorum(earlierVoters)
+                : earlierVoters.size() / 2 + 1;
+        if (!overlaps(heard, own.getSelf(), voters, commitQuorum(voters))
+                || !overlaps(heard, own.getSelf(), earlierVoters, earlierQuorum)) {
+            return Optional.empty();
+        }
+        boolean heardAll = !voters.contains(own.getSelf())
+                || all.stream().map(Standing::getSelf).toList().containsAll(voters);
         // A silent voter may still hold a vote or acknowledgement from before the restart. Once the others have left
         // the terms that it could be from, it can no longer be made into a majority.
         if (!heardAll && fenceTerm == 0) {
@@ -70,7 +69,14 @@ final class Recovery {
     }
 
     /** MicroRaft commits on half of an even number of voters, and makes up for it in elections. */
-    private static int commitQuorum(int voters) {
-        return voters == 2 ? 2 : (voters + 1) / 2;
+    private static int commitQuorum(List<Member> voters) {
+        return voters.size() == 2 ? 2 : (voters.size() + 1) / 2;
+    }
+
+    /** Whether every quorum has a member that was heard, apart from one of this replica alone. */
+    private static boolean overlaps(List<Member> heard, Member self, List<Member> voters, int quorum) {
+        List<Member> unheard =
+                voters.stream().filter(voter -> !heard.contains(voter)).toList();
+        return unheard.size() < quorum || unheard.equals(List.of(self));
     }
 }

@@ -12,6 +12,7 @@ import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.RemovedException;
 import io.tallyhouse.replication.raft.Replies;
 import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.LeaderRequest;
@@ -53,6 +54,7 @@ public final class Replica {
     private final Set<String> learnedPeers = new TreeSet<>();
     private volatile List<String> nodes;
     private volatile @Nullable Session session;
+    private volatile long rowBytes;
     private CompletableFuture<?> filesFree;
     private boolean closed;
 
@@ -138,13 +140,22 @@ public final class Replica {
         });
     }
 
+    /** As of the last {@link #tidy}. */
+    public long rowBytes() {
+        return rowBytes;
+    }
+
     /** Waits for the disk. */
     public void tidy(boolean flush) throws IOException {
         copySource.endIdleLoans();
         Session current = session;
-        if (flush && current != null) {
+        RowStore rows = current == null ? null : current.rows().orElse(null);
+        if (current != null && rows != null) {
             try {
-                current.rows().ifPresent(rows -> rows.flush(context.log()::flushedThrough));
+                if (flush) {
+                    rows.flush(context.log()::flushedThrough);
+                }
+                rowBytes = rows.sizeBytes();
             } catch (RequestException stoppedMeanwhile) {
                 LOG.debug("Group {} stopped before its flush", context.group());
             } catch (RuntimeException problem) {

@@ -162,7 +162,7 @@ final class Session {
         Standing own = standing();
         Optional<Standing> leader = Stream.concat(Stream.of(own), answers.stream())
                 .filter(Standing::getLeads)
-                .max(Comparator.comparing(Standing::getTerm));
+                .max(Comparator.comparingInt(Standing::getTerm));
         if (stored == null) {
             Founding.founders(own, replica.nodes(), answers)
                     .ifPresentOrElse(

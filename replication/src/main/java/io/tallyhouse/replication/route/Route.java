@@ -1,6 +1,8 @@
 package io.tallyhouse.replication.route;
 
 import io.tallyhouse.replication.platform.Loop;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,18 +16,24 @@ final class Route {
     private static final int OVERHEAD_BYTES = 1024;
 
     private final Loop loop;
+    private final Forwards forwards;
     private volatile @Nullable String leader;
-    private List<String> nodes;
+    private volatile List<String> nodes;
     private int nextGuess;
     private List<Runnable> parked = new ArrayList<>();
     private long parkedBytes;
 
-    Route(List<String> nodes, Loop loop) {
+    Route(int group, List<String> nodes, Transport transport, Platform platform) {
         this.nodes = nodes;
-        this.loop = loop;
+        this.loop = platform.loop(group);
+        this.forwards = new Forwards(group, transport, platform, () -> this.nodes, this::answeredBy);
     }
 
-    synchronized void setNodes(List<String> newNodes) {
+    Forwards forwards() {
+        return forwards;
+    }
+
+    void setNodes(List<String> newNodes) {
         nodes = newNodes;
     }
 

@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Gets a request to its group's leader, trying again only while it certainly has not taken effect. */
 public final class Router implements Groups {
     private static final Duration SEARCH = Duration.ofSeconds(3);
-    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration QUERY_TIMEOUT = Duration.ofMillis(2500);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
     private final LocalReplicas local;
     private final Transport transport;
@@ -54,7 +53,7 @@ public final class Router implements Groups {
     }
 
     public void setNodes(int group, List<String> nodes) {
-        routes.computeIfAbsent(group, _ -> new Route(nodes, platform.loop(group)))
+        routes.computeIfAbsent(group, _ -> new Route(group, nodes, transport, platform))
                 .setNodes(nodes);
     }
 
@@ -121,18 +120,21 @@ public final class Router implements Groups {
                 : completedFuture(Replies.redirect(raft.leader().orElse("")));
     }
 
-    private CompletableFuture<Reply> ask(String node, LeaderRequest request) {
+    private CompletableFuture<Reply> ask(String node, LeaderRequest request, Route route) {
         if (node.equals(transport.self())) {
             return askLocally(request);
         }
         boolean reads = isRead(request);
-        return transport
-                .call(
+        return route.forwards()
+                .watch(
                         node,
-                        reads ? Service.QUERY : Service.PROPOSAL,
-                        request.toByteString(),
-                        reads ? QUERY_TIMEOUT : COMMAND_TIMEOUT)
-                .thenApply(bytes -> Messages.parse(Reply.parser(), bytes));
+                        transport
+                                .call(
+                                        node,
+                                        reads ? Service.QUERY : Service.PROPOSAL,
+                                        request.toByteString(),
+                                        CALL_TIMEOUT)
+                                .thenApply(bytes -> Messages.parse(Reply.parser(), bytes)));
     }
 
     private static boolean isRead(LeaderRequest request) {
@@ -160,7 +162,7 @@ public final class Router implements Groups {
             String node = redirect != null
                     ? redirect
                     : raft(request.getGroup()).flatMap(RaftGroup::leader).orElseGet(route::guess);
-            var _ = ask(node, request).whenComplete((reply, problem) -> {
+            var _ = ask(node, request, route).whenComplete((reply, problem) -> {
                 if (problem != null) {
                     failed(node, problem);
                 } else if (!reply.hasRedirect()) {

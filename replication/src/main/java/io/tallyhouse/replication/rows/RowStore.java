@@ -135,6 +135,19 @@ public final class RowStore {
         return new RowSnapshot(database, this::release);
     }
 
+    /** Live files and write buffers. */
+    public long sizeBytes() {
+        use();
+        try {
+            return database.getLongProperty("rocksdb.live-sst-files-size")
+                    + database.getLongProperty("rocksdb.size-all-mem-tables");
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        } finally {
+            release();
+        }
+    }
+
     /** Waits until the rows are on disk, then reports an index that they have reached. */
     public void flush(LongConsumer flushedThrough) {
         use();

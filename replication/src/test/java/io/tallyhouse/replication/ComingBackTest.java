@@ -1,0 +1,191 @@
+package io.tallyhouse.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ComingBackTest {
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    /** C is down; A and B commit; A dies; B returns with an empty or old disk; C returns. */
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "old", "old after a reboot"})
+    void aLostDiskCannotElectAReplicaThatMissedCommands(String disk) throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        TestNode b = cluster.node("b");
+        cluster.fill("a", 10);
+        b.pause();
+        Path oldDisk = b.copyOfDisk();
+        b.resume();
+        cluster.node("c").crash();
+        cluster.fill("a", 50);
+        cluster.node("a").crash();
+        b.crash();
+        b.wipe();
+        if (!disk.equals("empty")) {
+            b.restoreDisk(oldDisk);
+        }
+        if (disk.endsWith("reboot")) {
+            Files.delete(b.mark());
+        }
+        cluster.start("b", "c");
+
+        assertNoLeader("c");
+        cluster.start("a");
+        cluster.awaitHealthy();
+        assertThat(cluster.countOn("b")).isEqualTo(60);
+    }
+
+    /** B hears of A's log, but A dies before B has it. B must not then back C's shorter one, nor its own. */
+    @Test
+    void aRecoveredReplicaBacksNoLogBelowWhatItHeard() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        TestNode b = cluster.node("b");
+        b.pause();
+        Path oldDisk = b.copyOfDisk();
+        b.resume();
+        cluster.node("c").crash();
+        cluster.fill("a", 20);
+        b.crash();
+        b.restoreDisk(oldDisk);
+        // Without C, and with B not yet voting, A steps down and sends nothing more.
+        TestCluster.eventually()
+                .until(() -> cluster.node("a").groups().ledHere().isEmpty());
+        cluster.network.partition(List.of("a"), List.of("c"));
+        cluster.node("a").losesRaftMessages = true;
+        cluster.start("b", "c");
+        TestCluster.eventually().until(() -> b.waitingGroups() == 0);
+        cluster.node("a").crash();
+
+        assertNoLeader("c");
+        cluster.network.heal();
+        cluster.start("a");
+        assertThat(cluster.countOn("b")).isEqualTo(20);
+    }
+
+    @Test
+    void aProcessThatMerelyCrashedNeedsNoPeerToProveItsDisk() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.node("c").crash();
+        cluster.fill("a", 5);
+        cluster.node("b").crash();
+        cluster.start("b");
+
+        assertThat(cluster.countOn("b")).isEqualTo(5);
+    }
+
+    @Test
+    void aRebootedNodeWaitsForADeadPeerEvenAfterAnotherCrashUntilAnOperatorVouches() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.fill("a", 5);
+        cluster.node("c").crash();
+        cluster.node("b").losePower();
+        cluster.start("b");
+        cluster.node("b").crash();
+        cluster.start("b");
+
+        assertNoLeader("b");
+        Futures.await(cluster.node("b").replicas().vouch(TestCluster.GROUP));
+        assertThat(cluster.countOn("b")).isEqualTo(5);
+    }
+
+    @Test
+    void oneOfFiveRecoversWhileAnotherIsDead() throws IOException {
+        cluster = new TestCluster(directory, 1, Map.of(), "a", "b", "c", "d", "e");
+        cluster.awaitHealthy();
+        cluster.fill("a", 5);
+        cluster.node("e").crash();
+        cluster.node("d").losePower();
+        cluster.start("d");
+
+        assertThat(cluster.countOn("d")).isEqualTo(5);
+    }
+
+    @Test
+    void twoEmptyDisksDoNotFoundTheGroupAgain() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.fill("a", 5);
+        for (String id : List.of("a", "b")) {
+            cluster.node(id).losePower();
+            cluster.node(id).wipe();
+        }
+        cluster.start("a", "b");
+
+        assertNoLeader("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log/0000000000000000000.log", "groups/1/rows/CURRENT", ".sst"})
+    void aDamagedReplicaRejoinsUnderLoad(String fileEnding) throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.fill("a", 20);
+        TestNode c = cluster.node("c");
+        cluster.countOn("c");
+        c.stop();
+        for (Path file : c.files()) {
+            if (file.toString().endsWith(fileEnding)) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[Math.min(bytes.length / 2, 50_000)] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+        try (Load load = new Load(cluster, "a", "b")) {
+            cluster.start("c");
+            TestCluster.eventually().ignoreExceptions().until(() -> {
+                cluster.node("c")
+                        .replicas()
+                        .transferLeadership(TestCluster.GROUP, "c")
+                        .join();
+                cluster.assertFilled("c", 20);
+                return c.files().stream().anyMatch(file -> file.toString().endsWith(".damaged"));
+            });
+            cluster.awaitHealthy();
+            load.verifyOn("c");
+        }
+    }
+
+    @Test
+    void theDiskOfAReplacedIncarnationRejoinsAsANewOne() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        TestNode c = cluster.node("c");
+        c.stop();
+        Path firstDisk = c.copyOfDisk();
+        c.wipe();
+        cluster.start("c");
+        cluster.fill("a", 5);
+        cluster.makeLeader("c");
+        cluster.awaitHealthy();
+        c.stop();
+        c.restoreDisk(firstDisk);
+        cluster.start("c");
+
+        assertThat(cluster.countOn("c")).isEqualTo(5);
+        cluster.awaitHealthy();
+    }
+
+    /** A query keeps looking for a leader for several election timeouts. */
+    private void assertNoLeader(String via) {
+        assertThat(ReplicationTest.failureOf(cluster.node(via).groups().query(TestCluster.GROUP, ByteString.EMPTY)))
+                .isEqualTo(Failure.UNAVAILABLE);
+    }
+}

@@ -1,0 +1,186 @@
+package io.tallyhouse.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest {
+    private static final ByteString COMMAND = ByteString.copyFromUtf8("x");
+
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void start() {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.makeLeader("a");
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aCrashedLeaderIsReplacedAndCatchesUp() throws IOException {
+        try (Load load = new Load(cluster, "b", "c")) {
+            load.awaitMore(100);
+            cluster.node("a").crash();
+            load.awaitMore(100);
+            cluster.start("a");
+            load.awaitMore(100);
+            load.verifyOn("a");
+        }
+    }
+
+    @Test
+    void aPausedLeaderServesNoStaleRead() {
+        cluster.propose("a", "old");
+        cluster.node("a").pause();
+        cluster.network.isolate("a");
+        long newest = TestCluster.eventually()
+                .ignoreExceptions()
+                .until(() -> cluster.propose("b", "new").number(), _ -> true);
+
+        assertThat(cluster.node("a").groups().ledHere())
+                .as("it still believes that it leads")
+                .contains(TestCluster.GROUP);
+        CompletableFuture<ByteString> read = cluster.node("a").groups().query(TestCluster.GROUP, ByteString.EMPTY);
+        cluster.node("a").resume();
+
+        assertThat(ReplicationTest.failureOf(read)).isEqualTo(Failure.UNAVAILABLE);
+        cluster.network.heal();
+        assertThat(cluster.awaitCount("a")).isGreaterThanOrEqualTo(newest);
+    }
+
+    @Test
+    void aCommandThatReachedOnlyItsLeaderIsUnknownAndIsOverwritten() {
+        cluster.network.isolate("a");
+        assertThat(ReplicationTest.failureOf(cluster.node("a").groups().propose(TestCluster.GROUP, COMMAND)))
+                .isEqualTo(Failure.UNKNOWN);
+        assertThat(cluster.awaitCount("b")).isZero();
+        cluster.network.heal();
+
+        assertThat(cluster.countOn("a")).isZero();
+    }
+
+    @Test
+    void aNodeWithoutAReplicaFindsThePausedLeadersSuccessor() {
+        cluster.start("outsider");
+        cluster.propose("outsider", "x");
+        cluster.node("a").pause();
+
+        assertThat(cluster.read("outsider").number()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ab", "bc"})
+    void nothingIsAcknowledgedUntilAMajorityHasSynced(String stalled) {
+        cluster.propose("a", "x");
+        stalled.chars()
+                .forEach(id ->
+                        cluster.node(Character.toString(id)).platform.syncs.shut());
+
+        assertThat(ReplicationTest.failureOf(cluster.node("a").groups().propose(TestCluster.GROUP, COMMAND)))
+                .isEqualTo(Failure.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void oneStalledDiskStopsNothing(String stalled) {
+        cluster.propose("a", "x");
+        cluster.node(stalled).platform.syncs.shut();
+        cluster.fill("c", 20);
+
+        assertThat(cluster.read("c").number()).isEqualTo(21);
+    }
+
+    @Test
+    void aFullQueueRefusesAtOnce() {
+        cluster.node("a").pause();
+        ByteString large = ByteString.copyFrom(new byte[1 << 20]);
+        List<CompletableFuture<ByteString>> replies = Stream.generate(
+                        () -> cluster.node("a").groups().propose(TestCluster.GROUP, large))
+                .limit(20)
+                .toList();
+
+        assertThat(replies.getFirst()).isNotDone();
+        assertThat(replies.getLast()).isDone();
+        assertThat(ReplicationTest.failureOf(replies.getLast())).isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    @Test
+    void aStateMachineErrorHaltsTheReplica() {
+        assertThat(ReplicationTest.failureOf(
+                        cluster.node("a").groups().propose(TestCluster.GROUP, ByteString.copyFromUtf8(Ledger.POISON))))
+                .isEqualTo(Failure.UNKNOWN);
+        TestCluster.eventually().until(() -> cluster.node("a").count("halts") == 1);
+
+        assertThat(ReplicationTest.failureOf(cluster.node("a").groups().query(TestCluster.GROUP, ByteString.EMPTY)))
+                .isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    @Test
+    void handoversAndAGracefulStopFailNoRequest() {
+        try (Load load = new Load(cluster, "b", "c")) {
+            for (String next : List.of("b", "c", "a", "c", "b", "a")) {
+                load.awaitMore(30);
+                cluster.makeLeader(next);
+            }
+            cluster.node("a").stop();
+            load.awaitMore(30);
+            load.verifyOn("b");
+            assertThat(load.failures()).isZero();
+        }
+    }
+
+    @Test
+    void leadershipIsNotHandedToANodeThatIsDown() throws IOException {
+        cluster.node("c").crash();
+
+        assertThat(ReplicationTest.failureOf(cluster.node("b").replicas().transferLeadership(TestCluster.GROUP, "c")))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(cluster.node("b")
+                        .replicas()
+                        .status(TestCluster.GROUP)
+                        .join()
+                        .orElseThrow()
+                        .healthy())
+                .isFalse();
+    }
+
+    @Test
+    void aLeadersWrongClockMovesNeitherTime() {
+        long startNanos = System.nanoTime();
+        LogPosition before = cluster.propose("a", "x").position();
+        cluster.node("a").platform.wallOffsetMs.set(Duration.ofDays(1).toMillis());
+        LogPosition stepped = cluster.propose("a", "x").position();
+        cluster.node("b").platform.wallOffsetMs.set(-Duration.ofDays(1).toMillis());
+        cluster.makeLeader("b");
+        LogPosition after = cluster.propose("b", "x").position();
+
+        assertThat(stepped.wallTimeMs()).isBetween(before.wallTimeMs(), after.wallTimeMs());
+        assertThat(after.wallTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis() + 1000);
+        assertThat(after.logTimeMs() - before.logTimeMs())
+                .isBetween(0L, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + 1);
+        TestCluster.eventually()
+                .until(() -> cluster.propose("b", "x").position().logTimeMs() > after.logTimeMs() + 50);
+    }
+}

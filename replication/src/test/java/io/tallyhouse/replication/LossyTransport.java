@@ -1,0 +1,44 @@
+package io.tallyhouse.replication;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+
+/** Drops the one-way messages that it is given while {@code losing} holds. */
+record LossyTransport(Transport real, BooleanSupplier losing) implements Transport {
+    @Override
+    public String self() {
+        return real.self();
+    }
+
+    @Override
+    public void onMessage(Service service, BiConsumer<String, ByteString> handler) {
+        real.onMessage(service, handler);
+    }
+
+    @Override
+    public void onCall(Service service, CallHandler handler) {
+        real.onCall(service, handler);
+    }
+
+    @Override
+    public void send(String node, Service service, ByteString message) {
+        if (!losing.getAsBoolean()) {
+            real.send(node, service, message);
+        }
+    }
+
+    @Override
+    public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
+        return real.call(node, service, request, timeout);
+    }
+
+    @Override
+    public boolean isConnected(String node) {
+        return real.isConnected(node);
+    }
+}

@@ -1,0 +1,84 @@
+package io.tallyhouse.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aGroupMovesOffItsLeaderAndBackWithoutFailingARequest() throws IOException {
+        try (TestCluster cluster = TestCluster.ofThree(directory, Map.of());
+                Load load = new Load(cluster, "b", "c")) {
+            cluster.start("d");
+            move(cluster, "b", "c", "d");
+            cluster.node("a").replicas().retire(TestCluster.GROUP);
+            TestCluster.eventually()
+                    .until(() -> !Files.exists(cluster.node("a").directory.resolve("groups/1")));
+            load.awaitMore(20);
+            move(cluster, "a", "b", "c");
+
+            load.verifyOn("a");
+            assertThat(load.failures()).isZero();
+        }
+    }
+
+    @Test
+    void aDeadNodeIsReplacedAndTheNewMembershipSurvivesARestart() throws IOException {
+        try (TestCluster cluster = TestCluster.ofThree(directory, Map.of())) {
+            cluster.fill("a", 10);
+            cluster.node("a").losePower();
+            cluster.start("d");
+            move(cluster, "b", "c", "d");
+            for (TestNode node : cluster.running()) {
+                node.losePower();
+            }
+            cluster.start("b", "c", "d");
+
+            assertThat(cluster.countOn("d")).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void aGroupGrowsFromOneAndShrinksToAnother() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1, Map.of(), "a")) {
+            cluster.start("b", "c");
+            try (Load load = new Load(cluster, "b")) {
+                move(cluster, "a", "b", "c");
+                move(cluster, "c");
+                load.awaitMore(20);
+                load.verifyOn("c");
+            }
+        }
+    }
+
+    @Test
+    void aRemovedNodeThatKeptItsRowsCanBeAddedAgain() throws IOException {
+        try (TestCluster cluster = TestCluster.ofThree(directory, Map.of())) {
+            cluster.fill("a", 3);
+            move(cluster, "a", "b");
+            move(cluster, "a", "b", "c");
+
+            assertThat(cluster.countOn("c")).isEqualTo(3);
+        }
+    }
+
+    private static void move(TestCluster cluster, String... members) {
+        cluster.setMembers(members);
+        Futures.await(cluster.node("b")
+                .replicas()
+                .changeMembers(TestCluster.GROUP, List.of(members))
+                .orTimeout(60, TimeUnit.SECONDS));
+        assertThat(cluster.awaitHealthy().getFirst().voters()).containsExactlyInAnyOrder(members);
+    }
+}

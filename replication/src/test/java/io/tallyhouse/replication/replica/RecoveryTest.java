@@ -1,0 +1,111 @@
+package io.tallyhouse.replication.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.replication.raft.LogPoints;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+    private final Recovery recovery = new Recovery();
+
+    @Test
+    void oneOfThreeNeedsBothOthersAndTakesTheBestThatItHeard() {
+        Members members = voters("abc");
+        Standing own = standing("a", members, 1, 5);
+
+        assertThat(recovery.judge(own, List.of(standing("b", members, 2, 9)))).isEmpty();
+        assertThat(recovery.judge(own, List.of(standing("b", members, 2, 9), standing("c", members, 3, 7))))
+                .contains(new Recovery.Verdict(3, LogPoints.of(3, 7)));
+    }
+
+    @Test
+    void aPeerThatLostItsDiskDoesNotCount() {
+        Members members = voters("abc");
+        Standing wiped = Standing.newBuilder()
+                .setSelf(member("c").toBuilder().setIncarnation(2))
+                .build();
+
+        assertThat(recovery.judge(standing("a", members, 1, 5), List.of(standing("b", members, 1, 5), wiped)))
+                .isEmpty();
+    }
+
+    @Test
+    void theNewestMembershipHeardDecidesWhoMustAnswer() {
+        Standing own = standing("a", voters("abc"), 1, 5);
+        List<Standing> answers =
+                new ArrayList<>(List.of(standing("b", voters("abd"), 2, 9), standing("c", voters("abc"), 1, 5)));
+
+        assertThat(recovery.judge(own, answers)).isEmpty();
+        answers.add(standing("d", voters("abd"), 2, 11));
+        assertThat(recovery.judge(own, answers)).contains(new Recovery.Verdict(2, LogPoints.of(2, 11)));
+    }
+
+    @Test
+    void aRemovalThatMayBeUncommittedNeedsTheRemovedNodeOnlyIfALaterTermWasHeard() {
+        Function<String, Standing> removing = node -> standing(node, voters("abc"), 2, 9).toBuilder()
+                .setCommitted(voters("abcd"))
+                .build();
+        Standing inLaterTerm = removing.apply("c").toBuilder().setTerm(3).build();
+
+        assertThat(recovery.judge(removing.apply("a"), List.of(removing.apply("b"), removing.apply("c"))))
+                .isPresent();
+        assertThat(recovery.judge(removing.apply("a"), List.of(removing.apply("b"), inLaterTerm)))
+                .isEmpty();
+    }
+
+    @Test
+    void oneOfFourNeedsAllOthersBecauseTwoCanCommit() {
+        Members members = voters("abcd");
+        List<Standing> answers = List.of(standing("b", members, 1, 5), standing("c", members, 1, 5));
+
+        assertThat(recovery.judge(standing("a", members, 1, 5), answers)).isEmpty();
+        assertThat(recovery.fenceTerm()).isZero();
+    }
+
+    @Test
+    void oneOfFiveFirstMovesThreeOthersPastTheTermsOfTheSilentOne() {
+        Members members = voters("abcde");
+        Standing own = standing("a", members, 1, 5);
+        List<Standing> answers = Stream.of("b", "c", "d")
+                .map(node -> standing(node, members, 4, 9))
+                .toList();
+
+        assertThat(recovery.judge(own, answers)).isEmpty();
+        assertThat(recovery.fenceTerm()).isEqualTo(5);
+        assertThat(recovery.judge(
+                        own,
+                        answers.stream()
+                                .map(answer -> answer.toBuilder().setTerm(5).build())
+                                .toList()))
+                .contains(new Recovery.Verdict(5, LogPoints.of(4, 9)));
+    }
+
+    private static Standing standing(String node, Members members, int term, long index) {
+        return Standing.newBuilder()
+                .setSelf(member(node))
+                .setTerm(term)
+                .setLast(LogPoints.of(term, index))
+                .setCommitted(members)
+                .setEffective(members)
+                .build();
+    }
+
+    private static Members voters(String nodes) {
+        return Members.newBuilder()
+                .addAllVoters(nodes.chars()
+                        .mapToObj(node -> member(Character.toString(node)))
+                        .toList())
+                .build();
+    }
+
+    private static Member member(String node) {
+        return Member.newBuilder().setNode(node).setIncarnation(1).build();
+    }
+}
