@@ -2,6 +2,7 @@ package io.tallyhouse.gateway;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.home.Tenants;
+import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.gateway.auth.ClientSecrets;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.auth.Tokens;
@@ -75,7 +76,7 @@ public final class Gateway implements AutoCloseable {
                 new TableRoutes(backend, node),
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),
-                new PinRoutes(backend, files),
+                new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX)),
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),

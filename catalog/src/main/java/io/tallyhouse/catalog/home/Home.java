@@ -1,7 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.table.TableLifecycle;
-import io.tallyhouse.model.Setting;
+import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
 import java.security.SecureRandom;
@@ -34,8 +34,7 @@ public final class Home implements AutoCloseable {
             Settings settings,
             RandomGenerator random,
             Consumer<Duration> pause) {
-        requestKeyLifetime =
-                settings.get(Setting.seconds("request-key.seconds", 3600, "How long a request key lasts."));
+        requestKeyLifetime = settings.get(TableSettings.REQUEST_KEY);
         HomeShards shards = new HomeShards(groups, requestKeyLifetime);
         Settler settler = new Settler(shards, lifecycle, pause);
         TenantChores chores = new TenantChores(shards, lifecycle);

@@ -4,6 +4,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -21,10 +22,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One client's connection, which serves one request at a time. Its state belongs to its network thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close shows as an inactive channel.
@@ -43,6 +46,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Future<?> idleCheck;
     private boolean keepAlive;
     private boolean answering;
+    private boolean discarding;
     private volatile boolean handlerRunning;
     private volatile long activeAtNanos = System.nanoTime();
 
@@ -79,14 +83,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
-        if (!(problem instanceof IOException)) {
-            LOG.warn("closing the connection from {}", context.channel().remoteAddress(), problem);
-        }
+        // Any stranger can cause the first two, so they must not fill the log.
+        boolean clientsDoing = problem instanceof IOException || problem instanceof DecoderException;
+        LOG.atLevel(clientsDoing ? Level.DEBUG : Level.WARN)
+                .log("closing the connection from {}", context.channel().remoteAddress(), problem);
         context.close();
     }
 
     private void accept(ChannelHandlerContext context, HttpObject message) {
         try {
+            if (discarding) {
+                return;
+            }
             if (message.decoderResult().isFailure()) {
                 keepAlive = false;
                 throw Failure.INVALID.because("the request is malformed HTTP, or its URL or headers are too long");
@@ -122,31 +130,39 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void dispatch(ChannelHandlerContext context, Exchange exchange) {
         boolean reuse = keepAlive;
-        answering = true;
         handlerRunning = true;
-        handlers.execute(() -> {
-            Response response = dispatcher.run(exchange);
-            activeAtNanos = System.nanoTime();
+        try {
+            handlers.execute(() -> answer(context, exchange, reuse));
+        } catch (RejectedExecutionException stopping) {
             handlerRunning = false;
-            send(context, response, reuse).addListener(_ -> {
-                exchange.release();
-                if (reuse) {
-                    resume(context);
-                } else {
-                    context.close();
-                }
-            });
-        });
+            throw Failure.UNAVAILABLE.because("this node is stopping");
+        }
+        answering = true;
         receiving = null;
     }
 
+    /** The one method that runs on the request's own thread. */
+    private void answer(ChannelHandlerContext context, Exchange exchange, boolean reuse) {
+        Response response = dispatcher.run(exchange);
+        activeAtNanos = System.nanoTime();
+        handlerRunning = false;
+        send(context, response, reuse).addListener(_ -> {
+            exchange.release();
+            if (reuse) {
+                resume(context);
+            } else {
+                context.close();
+            }
+        });
+    }
+
     private void refuse(ChannelHandlerContext context, RequestException refusal) {
-        boolean reuse = keepAlive;
         answering = true;
+        discarding = !keepAlive;
         // Through the executor, so that a run of pipelined refusals does not recurse.
-        send(context, dispatcher.refuse(refusal), reuse)
+        send(context, dispatcher.refuse(refusal), keepAlive)
                 .addListener(_ -> context.executor().execute(() -> {
-                    if (!reuse) {
+                    if (discarding) {
                         // The client reads the reply and closes, while the rest of what it sends is discarded.
                         ((DuplexChannel) context.channel()).shutdownOutput();
                     }

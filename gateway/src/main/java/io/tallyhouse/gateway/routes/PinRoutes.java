@@ -24,10 +24,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Pins. A pin's id holds its table's UUID, so that it outlives a rename or drop. */
-public record PinRoutes(Backend backend, FileListing files) implements RouteSet {
+public record PinRoutes(Backend backend, FileListing files, Duration longestLife) implements RouteSet {
     /** A lease runs on log time, which a failover can stretch, and a read may start just before it ends. */
     private static final Duration CREDENTIAL_MARGIN = Duration.ofMinutes(10);
 
+    private static final Duration DEFAULT_LEASE = Duration.ofMinutes(10);
     private static final String PIN = Routes.PREFIX + "/pins/{pin-id}";
     private static final String LEASE = "lease-seconds";
 
@@ -100,13 +101,9 @@ public record PinRoutes(Backend backend, FileListing files) implements RouteSet 
                 .header("Cache-Control", "no-store");
     }
 
-    private static Duration lease(Fields body) {
-        long seconds = body.count(LEASE);
-        if (seconds == 0) {
-            throw Failure.INVALID.because(LEASE + " must be at least 1");
-        }
-        // Far above any pin's longest life, and safe to turn into milliseconds.
-        return Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE));
+    private Duration lease(Fields body) {
+        return Duration.ofSeconds(
+                body.optionalCount(LEASE).orElse(Math.min(DEFAULT_LEASE.toSeconds(), longestLife.toSeconds())));
     }
 
     private Pins pins() {

@@ -1,0 +1,146 @@
+package io.tallyhouse.catalog.home;
+
+import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.catalog.home.FaultyGroups.Fault;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.replication.MemoryRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TenantsTest {
+    private final MemoryHome cluster = new MemoryHome(4);
+    private final Tenants tenants = cluster.home.tenants();
+
+    @Test
+    void onlyTheRightSecretSignsInAndNoRowHoldsIt() {
+        Client client = tenants.create("globex", "a long secret");
+
+        assertThat(tenants.authenticate(client.id(), "a long secret")).contains(client);
+        assertThat(tenants.authenticate(client.id(), "secret of acme")).isEmpty();
+        for (String id : List.of("", "th-1-999", "th-99-1", "th-0-0", "th-1-99999999999")) {
+            assertThat(tenants.authenticate(id, "")).isEmpty();
+        }
+        for (int shard : cluster.shardIds) {
+            MemoryRows rows = cluster.groups.rows(shard);
+            assertThat(rows.keys()).noneMatch(key -> new String(rows.get(key), UTF_8).contains("a long secret"));
+        }
+    }
+
+    @Test
+    void aNameIsTakenOnceAndAResendGetsTheFirstAnswer() {
+        Client first = tenants.create("globex", "one");
+
+        assertThat(tenants.create("globex", "one")).isEqualTo(first);
+        assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("globex", "two"));
+        assertFails(Failure.INVALID, () -> tenants.create("a/b", "two"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aCreateThatStalledAtAnyStepCanBeRedoneAndItsLateCommandChangesNothing(int step) {
+        cluster.network.failing(step, Fault.DELAY, () -> tenants.create("globex", "lost"));
+
+        Client client = tenants.create("globex", "kept");
+        cluster.network.delayed.forEach(Runnable::run);
+
+        assertThat(tenants.authenticate(client.id(), "kept")).contains(client);
+        assertThat(tenants.authenticate(client.id(), "lost")).isEmpty();
+        assertThat(tenants.status("globex").state()).isEqualTo("active");
+    }
+
+    @Test
+    void aNewSecretEndsTheOldOne() {
+        Client old = tenants.create("globex", "one");
+
+        Client current = tenants.replaceSecret("globex", "two");
+
+        assertThat(tenants.isCurrent(old)).isFalse();
+        assertThat(tenants.isCurrent(current)).isTrue();
+        assertThat(tenants.authenticate(old.id(), "one")).isEmpty();
+        assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("globex", "one"));
+    }
+
+    @Test
+    void retentionReachesOldShardsThroughTheSweeperAndNewOnesAtOnce() {
+        List<TableId> tables = new ArrayList<>(List.of(cluster.create("old")));
+        Retention three = Retention.newBuilder().setMaxSnapshots(3).build();
+        cluster.network.failing(2, Fault.CRASH, () -> tenants.setRetention("acme", three));
+        cluster.sweepAfter(Duration.ofSeconds(10));
+        assertThat(retainedOfTen(tables.getFirst())).isEqualTo(3);
+
+        IntStream.range(0, 20).forEach(table -> tables.add(cluster.create("new" + table)));
+
+        assertThat(tables.stream().map(TableId::shard).distinct()).hasSize(4);
+        assertThat(tables).allMatch(table -> retainedOfTen(table) == 3);
+    }
+
+    @Test
+    void deletionRefusesAtOnceRemovesEverythingAndOnlyThenFreesTheName() {
+        TableRef table = new TableRef(cluster.create("t"), MemoryHome.name("t"));
+        IntStream.range(0, 2500)
+                .forEach(i -> cluster.home
+                        .namespaces()
+                        .create(cluster.tenant, List.of("n" + i), Map.of(), MemoryHome.NO_KEY));
+
+        tenants.delete("acme");
+
+        assertFails(Failure.FORBIDDEN, () -> cluster.create("u"));
+        assertFails(Failure.FORBIDDEN, cluster::list);
+        assertFails(
+                Failure.NO_SUCH_TABLE, () -> cluster.tables.catalog().tables().head(table));
+        assertThat(tenants.authenticate(new Client(cluster.tenant, 1).id(), "secret of acme"))
+                .isEmpty();
+        cluster.sweepAfter(Duration.ofSeconds(10));
+        assertThat(tenants.status("acme").state())
+                .as("while its table has rows")
+                .isEqualTo("deleting");
+        assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("acme", "new"));
+
+        cluster.collect();
+        cluster.sweepAfter(Duration.ofSeconds(10));
+
+        assertFails(Failure.NOT_FOUND, () -> tenants.status("acme"));
+        assertThat(cluster.homeRows()).as("the id counter and a tombstone").isEqualTo(2);
+        assertThat(tenants.create("acme", "new").tenant().id()).isGreaterThan(cluster.tenant.id());
+    }
+
+    @Test
+    void aDeletionThatWasCutShortIsFinishedAndALateSecretRevivesNothing() {
+        cluster.network.failing(2, Fault.DELAY, () -> tenants.replaceSecret("acme", "late"));
+        cluster.network.failing(2, Fault.CRASH, () -> tenants.delete("acme"));
+
+        cluster.sweepAfter(Duration.ofSeconds(10));
+        cluster.network.delayed.forEach(Runnable::run);
+
+        assertThat(tenants.list("", 10).items()).isEmpty();
+        assertThat(tenants.authenticate(new Client(cluster.tenant, 2).id(), "late"))
+                .isEmpty();
+    }
+
+    private int retainedOfTen(TableId id) {
+        TableRef table = TableRef.byId(id);
+        Commit commit = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                .build();
+        IntStream.range(0, 10).forEach(_ -> cluster.tables.catalog().commits().commit(table, commit));
+        cluster.groups.advance(Duration.ofMinutes(10));
+        while (cluster.tables.tidy(id.shard())) {
+            cluster.groups.advance(Duration.ofMillis(1));
+        }
+        return cluster.tables.catalog().tables().snapshots(table, 0, 100).size();
+    }
+}

@@ -1,0 +1,1215 @@
+openapi: 3.1.0
+info:
+  title: Tallyhouse
+  version: 0.1.0
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+  description: >-
+    Every route of every node. Those tagged "iceberg" follow Apache Iceberg's REST catalog specification, which defines
+    the bodies that are only named here. api.md explains the rules that the routes share.
+security:
+  - tenant: []
+paths:
+  /v1/oauth/tokens:
+    post:
+      tags: [iceberg]
+      summary: Get or refresh an access token
+      description: >-
+        The client id and secret may come in a Basic header instead of the form.
+      security: []
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {$ref: '#/components/schemas/TokenForm'}
+      responses:
+        '200':
+          description: A token
+          content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        '400':
+          description: A malformed form or another grant type
+          content: {application/json: {schema: {$ref: '#/components/schemas/OauthError'}}}
+        '401':
+          description: The client id, secret or token is not valid
+          content: {application/json: {schema: {$ref: '#/components/schemas/OauthError'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/config:
+    get:
+      tags: [iceberg]
+      summary: Learn the tenant's prefix and the supported Iceberg routes
+      parameters:
+        - $ref: '#/components/parameters/warehouse'
+      responses:
+        '200':
+          description: The configuration
+          content: {application/json: {schema: {$ref: '#/components/schemas/Config'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    get:
+      tags: [iceberg]
+      summary: List namespaces
+      parameters:
+        - $ref: '#/components/parameters/parent'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Namespaces in name order
+          content: {application/json: {schema: {$ref: '#/components/schemas/Namespaces'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [iceberg]
+      summary: Create a namespace inside an existing parent
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Namespace'}
+      responses:
+        '200':
+          description: Created
+          content: {application/json: {schema: {$ref: '#/components/schemas/Namespace'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+    get:
+      tags: [iceberg]
+      summary: Read a namespace's properties
+      responses:
+        '200':
+          description: The namespace
+          content: {application/json: {schema: {$ref: '#/components/schemas/Namespace'}}}
+        default: {$ref: '#/components/responses/Error'}
+    head:
+      tags: [iceberg]
+      summary: Ask whether a namespace exists
+      responses:
+        '204': {description: It exists}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [iceberg]
+      summary: Drop an empty namespace
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      responses:
+        '204': {description: Dropped}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/properties:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+    post:
+      tags: [iceberg]
+      summary: Set and remove a namespace's properties
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/PropertyChange'}
+      responses:
+        '200':
+          description: What changed
+          content: {application/json: {schema: {$ref: '#/components/schemas/PropertyReport'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+    get:
+      tags: [iceberg]
+      summary: List tables
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Tables in name order
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identifiers'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [iceberg]
+      summary: Create a table, or stage one
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '200':
+          description: Iceberg's LoadTableResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [iceberg]
+      summary: Load a table, and hold its current snapshot
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '200':
+          description: Iceberg's LoadTableResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        '304': {description: The ETag still matches}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [iceberg]
+      summary: Commit an engine's changes to a table
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '200':
+          description: Iceberg's CommitTableResponse
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+    head:
+      tags: [iceberg]
+      summary: Ask whether a table exists
+      responses:
+        '204': {description: It exists}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [iceberg]
+      summary: Drop a table
+      description: >-
+        Its files are deleted once no pin or hold needs them, whatever purgeRequested says.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      responses:
+        '204': {description: Dropped}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/tables/rename:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    post:
+      tags: [iceberg]
+      summary: Rename a table, within or across namespaces
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Rename'}
+      responses:
+        '204': {description: Renamed}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/views:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+    get:
+      tags: [iceberg]
+      summary: List views
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Views in name order
+          content: {application/json: {schema: {$ref: '#/components/schemas/Identifiers'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [iceberg]
+      summary: Create a view
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '200':
+          description: Iceberg's LoadViewResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/views/{view}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/view'
+    get:
+      tags: [iceberg]
+      summary: Load a view
+      responses:
+        '200':
+          description: Iceberg's LoadViewResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [iceberg]
+      summary: Replace a view
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '200':
+          description: Iceberg's LoadViewResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+    head:
+      tags: [iceberg]
+      summary: Ask whether a view exists
+      responses:
+        '204': {description: It exists}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [iceberg]
+      summary: Drop a view
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      responses:
+        '204': {description: Dropped}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/views/rename:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    post:
+      tags: [iceberg]
+      summary: Rename a view, within or across namespaces
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Rename'}
+      responses:
+        '204': {description: Renamed}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/credentials:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [iceberg]
+      summary: Get S3 credentials that read and write the table's location for an hour
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '200':
+          description: Exactly one credential
+          content: {application/json: {schema: {$ref: '#/components/schemas/Credentials'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/plan:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [iceberg]
+      summary: Plan a scan
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '200':
+          description: Iceberg's CompletedPlanningWithIDResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/tasks:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [iceberg]
+      summary: Fetch more tasks of a planned scan
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '200':
+          description: Iceberg's FetchScanTasksResult
+          content: {application/json: {schema: {$ref: '#/components/schemas/IcebergBody'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/metrics:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [iceberg]
+      summary: Accept an engine's report and discard it
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/IcebergBody'}
+      responses:
+        '204': {description: Accepted}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/register:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+    post:
+      tags: [unsupported]
+      summary: Registering a table is refused with 400
+      responses:
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/register-view:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+    post:
+      tags: [unsupported]
+      summary: Registering a view is refused with 400
+      responses:
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/transactions/commit:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    post:
+      tags: [unsupported]
+      summary: A transaction over several tables is refused with 400
+      responses:
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/commits:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [tables]
+      summary: Commit files
+      description: >-
+        With base-snapshot-id it lands only on that head. With read-snapshot-id it lands over later commits that do
+        not conflict. With neither it must be an append of data files, and lands on any head.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Commit'}
+      responses:
+        '200':
+          description: Saved on a majority's disks
+          headers: {Tallyhouse-Leader: {$ref: '#/components/headers/Tallyhouse-Leader'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/head:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [tables]
+      summary: Read the current snapshot id, schema and totals, without taking a hold
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '200':
+          description: The head
+          headers: {Tallyhouse-Leader: {$ref: '#/components/headers/Tallyhouse-Leader'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Head'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/statistics:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [tables]
+      summary: Read the totals, and each column's nulls and bounds
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '200':
+          description: Statistics of the head
+          content: {application/json: {schema: {$ref: '#/components/schemas/Statistics'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/tables/{table-uuid}/credentials:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/table-uuid'
+    get:
+      tags: [tables]
+      summary: Refresh credentials, also after a rename, or after a drop while a snapshot is held
+      responses:
+        '200':
+          description: Exactly one credential
+          content: {application/json: {schema: {$ref: '#/components/schemas/Credentials'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/snapshots:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [history]
+      summary: List the retained snapshots
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Oldest first
+          content: {application/json: {schema: {$ref: '#/components/schemas/Snapshots'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/files:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [history]
+      summary: List a snapshot's files, by default the head's
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+        - $ref: '#/components/parameters/snapshot-id'
+        - $ref: '#/components/parameters/timestamp-ms'
+        - $ref: '#/components/parameters/tag-name'
+        - $ref: '#/components/parameters/filter'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Delete files come first. Every page is of the same snapshot
+          content: {application/json: {schema: {$ref: '#/components/schemas/Files'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/restore:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [history]
+      summary: Make a new snapshot that holds the files of a retained or tagged one
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SnapshotChoice'}
+      responses:
+        '200':
+          description: The new snapshot
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/tags:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [history]
+      summary: List tags
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '200':
+          description: Tags in name order
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tags'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/tags/{tag}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+      - $ref: '#/components/parameters/tag'
+    put:
+      tags: [history]
+      summary: Create or move a tag, by default to the head
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SnapshotChoice'}
+      responses:
+        '200':
+          description: The tag
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tag'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [history]
+      summary: Remove a tag if it exists
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '204': {description: It is gone}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/pins:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [pins]
+      summary: Pin a snapshot, by default the head
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/PinRequest'}
+      responses:
+        '200':
+          description: The pin
+          content: {application/json: {schema: {$ref: '#/components/schemas/Pin'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/pins/{pin-id}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/pin-id'
+    delete:
+      tags: [pins]
+      summary: Release a pin
+      responses:
+        '204': {description: It has ended}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/pins/{pin-id}/renew:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/pin-id'
+    post:
+      tags: [pins]
+      summary: Extend a pin's lease from now
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Lease'}
+      responses:
+        '200':
+          description: The pin with fresh credentials
+          content: {application/json: {schema: {$ref: '#/components/schemas/Pin'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/pins/{pin-id}/files:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/pin-id'
+    get:
+      tags: [pins]
+      summary: List the pinned snapshot's files
+      parameters:
+        - $ref: '#/components/parameters/filter'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: As for a table
+          content: {application/json: {schema: {$ref: '#/components/schemas/Files'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants:
+    post:
+      tags: [admin]
+      summary: Create a tenant
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NewTenant'}
+      responses:
+        '200':
+          description: The only reply that shows the secret
+          content: {application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      tags: [admin]
+      summary: List tenants
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Tenants in name order
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenants'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: Read a tenant's state
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: It is 404 once a deletion is complete
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [admin]
+      summary: Delete a tenant and all that it has
+      security: [{operator: []}]
+      responses:
+        '202':
+          description: The tenant is locked out and its removal has begun
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/secret:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    post:
+      tags: [admin]
+      summary: Replace a tenant's secret
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      responses:
+        '200':
+          description: Tokens of the old secret end within a minute
+          content: {application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/retention:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: Read the default retention of a tenant's tables
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: The retention
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      tags: [admin]
+      summary: Set the default retention of a tenant's tables
+      security: [{operator: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Retention'}
+      responses:
+        '200':
+          description: The retention
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/cluster:
+    get:
+      tags: [admin]
+      summary: Read the state of nodes and shards
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: As this node sees it
+          content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/check:
+    get:
+      tags: [admin]
+      summary: Audit the next part of the catalog against the store
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+      responses:
+        '200':
+          description: The findings
+          content: {application/json: {schema: {$ref: '#/components/schemas/Audit'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /metrics:
+    get:
+      tags: [admin]
+      summary: Read this node's metrics
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: Prometheus's text format
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
+  /health:
+    get:
+      tags: [admin]
+      summary: Ask whether this node is ready. If not, the answer is 429
+      security: []
+      responses:
+        '200':
+          description: It is ready
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    tenant:
+      type: oauth2
+      flows: {clientCredentials: {tokenUrl: /v1/oauth/tokens, scopes: {}}}
+    operator: {type: http, scheme: bearer, description: The cluster's admin token}
+  headers:
+    Tallyhouse-Leader:
+      description: The URL of the node that leads the table's shard, if known. Sending there saves a hop.
+      schema: {type: string}
+  responses:
+    Error:
+      description: 500 means that the outcome is unknown. Any other status means that this attempt changed nothing.
+      headers: {Retry-After: {description: Seconds to wait after a 429, schema: {type: integer}}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+  parameters:
+    prefix:
+      name: prefix
+      in: path
+      required: true
+      description: The name of the token's tenant
+      schema: {type: string}
+    namespace:
+      name: namespace
+      in: path
+      required: true
+      description: Its levels, joined by %1F
+      schema: {type: string}
+    table:
+      name: table
+      in: path
+      required: true
+      schema: {type: string}
+    view:
+      name: view
+      in: path
+      required: true
+      schema: {type: string}
+    tag:
+      name: tag
+      in: path
+      required: true
+      schema: {type: string}
+    pin-id:
+      name: pin-id
+      in: path
+      required: true
+      schema: {type: string}
+    table-uuid:
+      name: table-uuid
+      in: path
+      required: true
+      schema: {type: string}
+    tenant:
+      name: tenant
+      in: path
+      required: true
+      schema: {type: string}
+    Idempotency-Key:
+      name: Idempotency-Key
+      in: header
+      description: Up to 128 characters, best a UUIDv7. A resend with the same key and body gets the first answer.
+      schema: {type: string}
+    expected-uuid:
+      name: table-uuid
+      in: query
+      description: Answer 404 if the name now belongs to another table.
+      schema: {type: string}
+    warehouse:
+      name: warehouse
+      in: query
+      description: If given, it must be the tenant's name.
+      schema: {type: string}
+    parent:
+      name: parent
+      in: query
+      description: The namespace to list inside, its levels joined by %1F
+      schema: {type: string}
+    pageToken:
+      name: pageToken
+      in: query
+      description: The next-page-token of the page before
+      schema: {type: string}
+    pageSize:
+      name: pageSize
+      in: query
+      description: An upper bound, itself at most 1,000
+      schema: {type: integer}
+    snapshot-id:
+      name: snapshot-id
+      in: query
+      schema: {type: integer}
+    timestamp-ms:
+      name: timestamp-ms
+      in: query
+      description: The snapshot that was current at this time
+      schema: {type: integer}
+    tag-name:
+      name: tag
+      in: query
+      schema: {type: string}
+    filter:
+      name: filter
+      in: query
+      description: An Iceberg expression as JSON, over the current schema's names
+      schema: {type: string}
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties:
+        error: {$ref: '#/components/schemas/ErrorDetail'}
+    ErrorDetail:
+      type: object
+      required: [message, type, code]
+      additionalProperties: false
+      properties:
+        message: {type: string}
+        type: {type: string}
+        code: {type: integer}
+    IcebergBody:
+      type: object
+      description: As Iceberg's specification defines it
+    TokenForm:
+      type: object
+      required: [grant_type]
+      properties:
+        grant_type: {enum: [client_credentials, 'urn:ietf:params:oauth:grant-type:token-exchange']}
+        client_id: {type: string}
+        client_secret: {type: string}
+        subject_token: {type: string, description: 'For an exchange, a token that has not expired'}
+    Token:
+      type: object
+      required: [access_token, token_type, issued_token_type, expires_in]
+      additionalProperties: false
+      properties:
+        access_token: {type: string}
+        token_type: {const: bearer}
+        issued_token_type: {type: string}
+        expires_in: {type: integer}
+    OauthError:
+      type: object
+      required: [error]
+      additionalProperties: false
+      properties:
+        error: {type: [string, object]}
+        error_description: {type: string}
+    Config:
+      type: object
+      required: [defaults, overrides, endpoints, idempotency-key-lifetime]
+      additionalProperties: false
+      properties:
+        defaults: {type: object, additionalProperties: {type: string}}
+        overrides: {type: object, additionalProperties: {type: string}}
+        endpoints: {type: array, items: {type: string}}
+        idempotency-key-lifetime: {type: string}
+    Namespace:
+      type: object
+      required: [namespace]
+      additionalProperties: false
+      properties:
+        namespace: {type: array, items: {type: string}}
+        properties: {type: object, additionalProperties: {type: string}}
+    Namespaces:
+      type: object
+      required: [namespaces]
+      additionalProperties: false
+      properties:
+        namespaces: {type: array, items: {type: array, items: {type: string}}}
+        next-page-token: {type: string}
+    PropertyChange:
+      type: object
+      additionalProperties: false
+      properties:
+        updates: {type: object, additionalProperties: {type: string}}
+        removals: {type: array, items: {type: string}}
+    PropertyReport:
+      type: object
+      required: [updated, removed, missing]
+      additionalProperties: false
+      properties:
+        updated: {type: array, items: {type: string}}
+        removed: {type: array, items: {type: string}}
+        missing: {type: array, items: {type: string}}
+    Identifier:
+      type: object
+      required: [namespace, name]
+      additionalProperties: false
+      properties:
+        namespace: {type: array, items: {type: string}}
+        name: {type: string}
+    Identifiers:
+      type: object
+      required: [identifiers]
+      additionalProperties: false
+      properties:
+        identifiers: {type: array, items: {$ref: '#/components/schemas/Identifier'}}
+        next-page-token: {type: string}
+    Rename:
+      type: object
+      required: [source, destination]
+      additionalProperties: false
+      properties:
+        source: {$ref: '#/components/schemas/Identifier'}
+        destination: {$ref: '#/components/schemas/Identifier'}
+    Credential:
+      type: object
+      description: Its config holds the properties of an Iceberg FileIO, and every store node's URL in tallyhouse.s3-endpoints
+      required: [prefix, config]
+      additionalProperties: false
+      properties:
+        prefix: {type: string}
+        config: {type: object, additionalProperties: {type: string}}
+    Credentials:
+      type: object
+      required: [storage-credentials]
+      additionalProperties: false
+      properties:
+        storage-credentials: {type: array, items: {$ref: '#/components/schemas/Credential'}}
+    Commit:
+      type: object
+      required: [table-uuid, operation]
+      additionalProperties: false
+      properties:
+        table-uuid: {type: string}
+        operation: {enum: [append, overwrite, delete, replace]}
+        add-files: {type: array, items: {$ref: '#/components/schemas/File'}}
+        remove-files: {type: array, items: {type: string}}
+        base-snapshot-id: {type: integer}
+        read-snapshot-id: {type: integer}
+        schema-id: {type: integer, description: 'If given, it must be the current one'}
+        summary: {type: object, additionalProperties: {type: string}}
+    Committed:
+      type: object
+      required: [snapshot-id]
+      additionalProperties: false
+      properties:
+        snapshot-id: {type: integer}
+    File:
+      type: object
+      description: Iceberg's ContentFile. A commit may give bounds as typed values or in hex. A listing gives hex.
+      required: [content, file-path, file-format, spec-id, partition, record-count, file-size-in-bytes]
+      additionalProperties: false
+      properties:
+        content: {enum: [data, position-deletes, equality-deletes]}
+        file-path: {type: string}
+        file-format: {enum: [parquet, avro, orc]}
+        spec-id: {type: integer}
+        partition: {type: array, description: 'One typed value for each field of the spec'}
+        record-count: {type: integer}
+        file-size-in-bytes: {type: integer}
+        data-sequence-number: {type: integer, description: 'Always in a listing. In a commit, only a replace may give it'}
+        column-sizes: {$ref: '#/components/schemas/ColumnMap'}
+        value-counts: {$ref: '#/components/schemas/ColumnMap'}
+        null-value-counts: {$ref: '#/components/schemas/ColumnMap'}
+        nan-value-counts: {$ref: '#/components/schemas/ColumnMap'}
+        lower-bounds: {$ref: '#/components/schemas/ColumnMap'}
+        upper-bounds: {$ref: '#/components/schemas/ColumnMap'}
+        split-offsets: {type: array, items: {type: integer}}
+        equality-ids: {type: array, items: {type: integer}}
+        sort-order-id: {type: integer}
+        key-metadata: {type: string}
+        referenced-data-file: {type: string}
+    ColumnMap:
+      type: object
+      description: Field ids, and a value for each
+      required: [keys, values]
+      additionalProperties: false
+      properties:
+        keys: {type: array, items: {type: integer}}
+        values: {type: array}
+    Head:
+      type: object
+      required: [table-uuid, location, shard, snapshot-id, total-records, total-files-size, total-data-files, total-delete-files, oldest-snapshot-id, schema, partition-spec]
+      additionalProperties: false
+      properties:
+        table-uuid: {type: string}
+        location: {type: string}
+        shard: {type: integer}
+        snapshot-id: {type: integer}
+        total-records: {type: integer}
+        total-files-size: {type: integer}
+        total-data-files: {type: integer}
+        total-delete-files: {type: integer}
+        oldest-snapshot-id: {type: integer}
+        schema: {$ref: '#/components/schemas/IcebergBody'}
+        partition-spec: {$ref: '#/components/schemas/IcebergBody'}
+    Statistics:
+      type: object
+      required: [snapshot-id, total-records, total-files-size, total-data-files, total-delete-files, columns]
+      additionalProperties: false
+      properties:
+        snapshot-id: {type: integer}
+        total-records: {type: integer}
+        total-files-size: {type: integer}
+        total-data-files: {type: integer}
+        total-delete-files: {type: integer}
+        columns: {type: array, items: {$ref: '#/components/schemas/Column'}}
+    Column:
+      type: object
+      description: Bounds span those that files have given, and do not narrow when files are removed.
+      required: [field-id, name]
+      additionalProperties: false
+      properties:
+        field-id: {type: integer}
+        name: {type: string}
+        null-count: {type: integer, description: 'Absent unless every live data file gave one'}
+        lower-bound: {description: A typed value}
+        upper-bound: {description: A typed value}
+    Snapshot:
+      type: object
+      required: [snapshot-id, timestamp-ms, operation, schema-id, summary]
+      additionalProperties: false
+      properties:
+        snapshot-id: {type: integer}
+        timestamp-ms: {type: integer}
+        operation: {type: string}
+        schema-id: {type: integer}
+        summary: {type: object, additionalProperties: {type: string}}
+    Snapshots:
+      type: object
+      required: [snapshots]
+      additionalProperties: false
+      properties:
+        snapshots: {type: array, items: {$ref: '#/components/schemas/Snapshot'}}
+        next-page-token: {type: string}
+    Files:
+      type: object
+      description: The schema is the table's current one.
+      required: [snapshot-id, schema, partition-specs, data-files, delete-files]
+      additionalProperties: false
+      properties:
+        snapshot-id: {type: integer}
+        schema: {$ref: '#/components/schemas/IcebergBody'}
+        partition-specs: {type: array, items: {$ref: '#/components/schemas/IcebergBody'}}
+        data-files: {type: array, items: {$ref: '#/components/schemas/File'}}
+        delete-files: {type: array, items: {$ref: '#/components/schemas/File'}}
+        next-page-token: {type: string}
+    SnapshotChoice:
+      type: object
+      description: At most one of these
+      additionalProperties: false
+      properties:
+        snapshot-id: {type: integer}
+        timestamp-ms: {type: integer}
+        tag: {type: string}
+    Tag:
+      type: object
+      required: [name, snapshot-id]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        snapshot-id: {type: integer}
+    Tags:
+      type: object
+      required: [tags]
+      additionalProperties: false
+      properties:
+        tags: {type: array, items: {$ref: '#/components/schemas/Tag'}}
+    Lease:
+      type: object
+      additionalProperties: false
+      properties:
+        lease-seconds: {type: integer, description: 'By default 600'}
+    PinRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        lease-seconds: {type: integer, description: 'By default 600'}
+        snapshot-id: {type: integer}
+        timestamp-ms: {type: integer}
+        tag: {type: string}
+    Pin:
+      type: object
+      description: Its credentials only read, and last ten minutes longer than its lease.
+      required: [pin-id, table-uuid, snapshot-id, expires-at-ms, storage-credentials]
+      additionalProperties: false
+      properties:
+        pin-id: {type: string}
+        table-uuid: {type: string}
+        snapshot-id: {type: integer}
+        expires-at-ms: {type: integer}
+        storage-credentials: {type: array, items: {$ref: '#/components/schemas/Credential'}}
+    NewTenant:
+      type: object
+      required: [name]
+      additionalProperties: false
+      properties:
+        name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
+    Enrolment:
+      type: object
+      required: [name, client-id, client-secret]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        client-id: {type: string}
+        client-secret: {type: string}
+    Tenant:
+      type: object
+      required: [name, state]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        state: {enum: [creating, active, deleting]}
+    Tenants:
+      type: object
+      required: [tenants]
+      additionalProperties: false
+      properties:
+        tenants: {type: array, items: {$ref: '#/components/schemas/Tenant'}}
+        next-page-token: {type: string}
+    Retention:
+      type: object
+      description: Zero or absent means the default. A table's own properties win.
+      additionalProperties: false
+      properties:
+        max-snapshot-age-ms: {type: integer}
+        min-snapshots-to-keep: {type: integer}
+        max-snapshots-to-keep: {type: integer}
+    Cluster:
+      type: object
+      required: [map-version, nodes, root, shards]
+      additionalProperties: false
+      properties:
+        map-version: {type: integer}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        root: {$ref: '#/components/schemas/Group'}
+        shards: {type: array, items: {$ref: '#/components/schemas/Group'}}
+    Node:
+      type: object
+      required: [id, url, s3-url, roles, reachable]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        url: {type: string}
+        s3-url: {type: string}
+        roles: {type: array, items: {type: string}}
+        reachable: {type: boolean}
+    Group:
+      type: object
+      required: [id, leader, replicas, healthy]
+      additionalProperties: false
+      properties:
+        id: {type: integer}
+        leader: {type: [string, 'null']}
+        replicas: {type: array, items: {type: string}}
+        healthy: {type: boolean}
+    Audit:
+      type: object
+      required: [tables, snapshots, objects, unswept-objects, problem-count, problems, next-page-token]
+      additionalProperties: false
+      properties:
+        tables: {type: integer}
+        snapshots: {type: integer}
+        objects: {type: integer}
+        unswept-objects: {type: integer}
+        problem-count: {type: integer}
+        problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
+        next-page-token: {type: [string, 'null']}
+    Problem:
+      type: object
+      required: [kind, subject, detail]
+      additionalProperties: false
+      properties:
+        kind: {type: string}
+        subject: {type: string}
+        detail: {type: string}
+    Health:
+      type: object
+      required: [status]
+      additionalProperties: false
+      properties:
+        status: {const: ready}

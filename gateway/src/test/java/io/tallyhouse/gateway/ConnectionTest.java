@@ -1,0 +1,200 @@
+package io.tallyhouse.gateway;
+
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The HTTP server, over raw sockets. */
+class ConnectionTest {
+    private static final String HEALTH = "GET /health HTTP/1.1\r\n\r\n";
+    private static final String LAST = "GET /health HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+    private final CompletableFuture<Void> gate = new CompletableFuture<>();
+    private final RouteSet probes = routes -> {
+        routes.tenant(POST, "/echo", request -> Response.of(200, "text/plain", request.body()));
+        routes.tenant(POST, "/bug", _ -> {
+            throw new IllegalStateException("an internal detail");
+        });
+        routes.tenant(POST, "/wait", _ -> {
+            gate.join();
+            return Response.noContent();
+        });
+    };
+    private TestGateway gateway;
+    private TestTenant acme;
+
+    @BeforeEach
+    void start() {
+        start(Map.of("http.max-body-bytes", "100000", "http.buffer-bytes", "1000000"));
+    }
+
+    @AfterEach
+    void stop() {
+        gate.complete(null);
+        gateway.close();
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+        String replies = exchange(post("/echo", acme, "one")
+                + "GET /none HTTP/1.1\r\n\r\n".repeat(100)
+                + post("/echo", acme, "two")
+                + LAST);
+
+        assertThat(statuses(replies)).hasSize(103).startsWith(200, 404).endsWith(404, 200, 200);
+        assertThat(replies).containsSubsequence("one", "two", "ready");
+    }
+
+    @Test
+    void nothingRunsAfterARefusalThatEndsTheConnection() throws IOException {
+        String replies = exchange("GET /none HTTP/1.1\r\nConnection: close\r\n\r\n" + post("/wait", acme, ""));
+
+        assertThat(statuses(replies)).containsExactly(404);
+        acme.caller.get("/health").ok();
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void anOversizedBodyIsRefusedBeforeItIsSent() throws IOException {
+        try (Socket socket = open(head("/echo", acme, "Content-Length: 5000000000"))) {
+            assertThat(status(socket)).isEqualTo(413);
+        }
+    }
+
+    @Test
+    void aRefusedBodyIsSkippedAndTheConnectionLivesOn() throws IOException {
+        String chunks = ("ea60\r\n" + "x".repeat(60_000) + "\r\n").repeat(3) + "0\r\n\r\n";
+
+        String replies = exchange(head("/echo", acme, "Transfer-Encoding: chunked") + chunks
+                + "POST /echo HTTP/1.1\r\nContent-Length: " + HEALTH.length() + "\r\n\r\n" + HEALTH + LAST);
+
+        assertThat(statuses(replies)).containsExactly(413, 401, 200);
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void aClientThatAsksFirstIsToldToContinueOnlyIfAdmitted() throws IOException {
+        try (Socket socket = open(head("/echo", acme, "Expect: 100-continue\r\nContent-Length: 2"))) {
+            assertThat(status(socket)).isEqualTo(100);
+            socket.getOutputStream().write(("hi" + LAST).getBytes(UTF_8));
+            assertThat(statuses(new String(socket.getInputStream().readAllBytes(), UTF_8)))
+                    .containsExactly(200, 200);
+        }
+        assertThat(statuses(exchange("POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n")))
+                .containsExactly(401);
+    }
+
+    @Test
+    void malformedHttpGetsOneRefusal() throws IOException {
+        for (String request : List.of(
+                "\u0001garbage\r\n\r\n",
+                "GET /" + "x".repeat(100_000) + " HTTP/1.1\r\n\r\n",
+                head("/echo", acme, "Content-Length: minus"),
+                head("/echo", acme, "Transfer-Encoding: chunked") + "zz\r\n")) {
+            assertThat(statuses(exchange(request + HEALTH))).containsExactly(400);
+        }
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void aBugIsAnUnknownOutcomeAndShowsNothingOfItself() throws IOException {
+        String replies = exchange(post("/bug", acme, "") + LAST);
+
+        assertThat(statuses(replies)).containsExactly(500, 200);
+        assertThat(replies).doesNotContain("internal detail");
+    }
+
+    @Test
+    void aTenantThatFillsItsShareOfMemoryIsRefusedAndOthersAreNot() throws IOException {
+        TestTenant other = gateway.tenant("other");
+        String large = "x".repeat(100_000);
+        try (Socket _ = open(post("/wait", acme, large))) {
+            awaitBufferedBytes(bytes -> bytes > 400_000);
+
+            assertThat(exchange(post("/echo", acme, large) + LAST))
+                    .startsWith("HTTP/1.1 429")
+                    .contains("Retry-After: 1");
+            assertThat(exchange(post("/echo", other, large) + LAST)).startsWith("HTTP/1.1 200");
+        }
+        gate.complete(null);
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void idleAndStalledConnectionsAreClosedButNotOneThatAwaitsItsAnswer() throws IOException {
+        gateway.close();
+        start(Map.of("http.idle-seconds", "2"));
+        try (Socket waiting = open(post("/wait", acme, ""));
+                Socket idle = open("");
+                Socket stalled = open(head("/echo", acme, "Content-Length: 10") + "half")) {
+            assertThat(idle.getInputStream().read()).isEqualTo(-1);
+            assertThat(stalled.getInputStream().read()).isEqualTo(-1);
+            gate.complete(null);
+            assertThat(status(waiting)).isEqualTo(204);
+        }
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    private void start(Map<String, String> settings) {
+        gateway = new TestGateway(settings, (_, _) -> List.of(probes));
+        acme = gateway.tenant("acme");
+    }
+
+    private void awaitBufferedBytes(Predicate<Double> expected) {
+        await().until(
+                        () -> gateway.metrics()
+                                .get("tallyhouse.http.buffered.bytes")
+                                .gauge()
+                                .value(),
+                        expected);
+    }
+
+    private static String post(String path, TestTenant tenant, String body) {
+        return head(path, tenant, "Content-Length: " + body.length()) + body;
+    }
+
+    private static String head(String path, TestTenant tenant, String headers) {
+        return "POST " + path + " HTTP/1.1\r\nAuthorization: Bearer " + tenant.token + "\r\n" + headers + "\r\n\r\n";
+    }
+
+    private Socket open(String sent) throws IOException {
+        Socket socket = new Socket(gateway.url().getHost(), gateway.url().getPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(sent.getBytes(UTF_8));
+        return socket;
+    }
+
+    /** All that the server sends until it closes. */
+    private String exchange(String sent) throws IOException {
+        try (Socket socket = open(sent)) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private static int status(Socket socket) throws IOException {
+        return statuses(new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8))
+                .getFirst();
+    }
+
+    private static List<Integer> statuses(String replies) {
+        return Pattern.compile("HTTP/1.1 (\\d{3})")
+                .matcher(replies)
+                .results()
+                .map(found -> Integer.valueOf(found.group(1)))
+                .toList();
+    }
+}

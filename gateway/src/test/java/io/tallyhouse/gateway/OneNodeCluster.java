@@ -1,0 +1,43 @@
+package io.tallyhouse.gateway;
+
+import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.ClusterMap;
+import io.tallyhouse.cluster.ClusterNode;
+import io.tallyhouse.cluster.ClusterStatus;
+import io.tallyhouse.cluster.Role;
+import io.tallyhouse.replication.MemoryGroups;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A map that never changes. Nothing connects to its addresses. */
+final class OneNodeCluster implements Cluster {
+    static final ClusterNode NODE = new ClusterNode(
+            MemoryGroups.NODE,
+            Set.of(Role.values()),
+            "127.0.0.1:1",
+            URI.create("http://127.0.0.1:2"),
+            URI.create("http://127.0.0.1:3"));
+
+    @Override
+    public ClusterMap map() {
+        return new ClusterMap(1, List.of(NODE), Map.of(), List.of());
+    }
+
+    @Override
+    public void watch(Consumer<ClusterMap> listener) {
+        listener.accept(map());
+    }
+
+    ClusterStatus status() {
+        List<String> replicas = List.of(NODE.id());
+        return new ClusterStatus(
+                1,
+                List.of(new ClusterStatus.NodeStatus(NODE, true)),
+                new ClusterStatus.GroupStatus(0, Optional.empty(), replicas, false),
+                List.of(new ClusterStatus.GroupStatus(1, Optional.of(NODE.id()), replicas, true)));
+    }
+}

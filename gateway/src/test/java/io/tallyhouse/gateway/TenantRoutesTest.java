@@ -1,0 +1,118 @@
+package io.tallyhouse.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TenantRoutesTest extends GatewayTestBase {
+    private static final String TOKENS = "/v1/oauth/tokens";
+    private static final String EXCHANGE = "grant_type=urn:ietf:params:oauth:grant-type:token-exchange&subject_token=";
+    private static final String ACME = "/admin/v1/tenants/acme";
+
+    private final Caller operator = gateway.operator();
+
+    @Test
+    void aResentCreateGetsTheSameSecretAndAnyOtherIsRefused() {
+        JsonNode first = operator.keyed("k")
+                .post("/admin/v1/tenants", "{'name':'globex'}")
+                .ok();
+
+        assertThat(operator.keyed("k")
+                        .post("/admin/v1/tenants", "{'name':'globex'}")
+                        .ok())
+                .isEqualTo(first);
+        operator.post("/admin/v1/tenants", "{'name':'globex'}").refused(409, "already exists");
+        assertThat(operator.pages("/admin/v1/tenants?pageSize=1"))
+                .map(page -> page.at("/tenants/0/name").asText())
+                .containsExactly("acme", "globex");
+    }
+
+    @Test
+    void anExpiredTokenIsExchangedOnlyWithTheSecret() {
+        gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).ok();
+        gateway.advance(Duration.ofMinutes(61));
+        String basic = Base64.getEncoder().encodeToString((acme.clientId + ":" + acme.secret).getBytes(UTF_8));
+
+        table.get("/head").refused(401, "expired");
+        assertThat(gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status())
+                .isEqualTo(401);
+        JsonNode fresh = gateway.anonymous()
+                .with("Authorization", "Basic " + basic)
+                .post(TOKENS, EXCHANGE + acme.token)
+                .ok();
+        acme.caller
+                .bearing(fresh.get("access_token").asText())
+                .get(table.path() + "/head")
+                .ok();
+    }
+
+    @Test
+    void aWrongSecretLooksLikeAnUnknownClient() {
+        String form = "grant_type=client_credentials&client_id=%s&client_secret=wrong";
+
+        Reply wrong = gateway.anonymous().post(TOKENS, form.formatted(acme.clientId));
+
+        assertThat(wrong.status()).isEqualTo(401);
+        assertThat(gateway.anonymous().post(TOKENS, form.formatted("th-1-77")).json())
+                .isEqualTo(wrong.json());
+        assertThat(gateway.anonymous().post(TOKENS, "grant_type=password").status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void aNewSecretEndsTheOldOnesTokens() {
+        operator.post(ACME + "/secret", "").ok();
+
+        table.get("/head").refused(401, "revoked");
+        assertThat(acme.signIn().status()).isEqualTo(401);
+        assertThat(gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status())
+                .isEqualTo(401);
+    }
+
+    @Test
+    void aSecretReplacedThroughAnotherNodeEndsHereWithinAMinute() {
+        gateway.backend().home().tenants().replaceSecret("acme", "another");
+
+        gateway.advance(Duration.ofSeconds(60));
+
+        table.get("/head").refused(401, "revoked");
+    }
+
+    @Test
+    void deletionLocksTheTenantOutAndShowsItsProgress() {
+        assertThat(operator.delete(ACME).status()).isEqualTo(202);
+
+        table.get("/head").refused(401, "revoked");
+        assertThat(operator.get(ACME).ok().get("state").asText()).isEqualTo("deleting");
+        operator.get("/admin/v1/tenants/none").refused(404, "no tenant");
+    }
+
+    @Test
+    void aTenantsRetentionAppliesToItsTables() {
+        operator.send("PUT", ACME + "/retention", "{'max-snapshots-to-keep':2}").ok();
+        List.of("a", "b", "c", "d").forEach(table::append);
+        gateway.advance(Duration.ofMinutes(10));
+
+        assertThat(table.get("/snapshots").ok().findValuesAsText("snapshot-id")).containsExactly("3", "4");
+        assertThat(operator.get(ACME + "/retention")
+                        .ok()
+                        .get("max-snapshots-to-keep")
+                        .asInt())
+                .isEqualTo(2);
+        operator.send("PUT", ACME + "/retention", "{'max-snapshots':2}").refused(400, "unknown field");
+    }
+
+    @Test
+    void theNodeReportsItself() {
+        gateway.anonymous().get("/health").ok();
+
+        assertThat(operator.get("/metrics").response().body()).isEqualTo("up 1\n");
+        assertThat(operator.get("/admin/v1/cluster").ok().get("shards"))
+                .isEqualTo(json("[{'id':1,'leader':'memory','replicas':['memory'],'healthy':true}]"));
+    }
+}

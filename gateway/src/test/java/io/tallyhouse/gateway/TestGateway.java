@@ -1,0 +1,132 @@
+package io.tallyhouse.gateway;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.gateway.http.Route;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.CredentialIssuer;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.StorageCredentials;
+import io.tallyhouse.replication.MemoryGroups;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** A real gateway on a loopback port, over real shards whose rows and store are in memory. */
+public final class TestGateway implements AutoCloseable {
+    public static final String ADMIN_TOKEN = "the operator's token";
+    public static final int SHARDS = 3;
+
+    private final MemoryGroups groups = new MemoryGroups();
+    private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
+    private final AtomicLong advancedMs = new AtomicLong();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final MeterRegistry metrics = new SimpleMeterRegistry();
+    private final TableShards tables;
+    private final Backend backend;
+    private final Gateway gateway;
+
+    /** Serves only the gateway's own routes. */
+    public TestGateway(Map<String, String> settings) {
+        this(settings, (_, _) -> List.of());
+    }
+
+    public TestGateway(Map<String, String> given, BiFunction<Backend, MemoryObjectStore, List<RouteSet>> more) {
+        Settings settings = new Settings(given);
+        IntStream.rangeClosed(1, SHARDS)
+                .forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
+        tables = new TableShards(groups, () -> SHARDS, store, settings);
+        Home home = Home.start(groups, tables.lifecycle(), tables.catalog().shards(), settings);
+        OneNodeCluster cluster = new OneNodeCluster();
+        CredentialIssuer issuer = (table, access, expiresAt) ->
+                new StorageCredentials(table.toString(), "secret", access.name(), expiresAt);
+        backend = new Backend(
+                tables.catalog(),
+                home,
+                new StorageAccess(issuer, cluster, MemoryGroups.NODE),
+                () -> Instant.now().plusMillis(advancedMs.get()));
+        gateway = Gateway.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                backend,
+                new NodeView(cluster, groups, () -> true, cluster::status, () -> "up 1\n"),
+                new Gateway.Secrets(new ClusterSecret("a cluster secret that is long enough"), ADMIN_TOKEN),
+                more.apply(backend, store),
+                settings,
+                metrics);
+    }
+
+    public URI url() {
+        return URI.create("http://127.0.0.1:" + gateway.address().getPort());
+    }
+
+    public Caller anonymous() {
+        return new Caller(http, url(), Map.of());
+    }
+
+    public Caller operator() {
+        return anonymous().bearing(ADMIN_TOKEN);
+    }
+
+    /** Creates a tenant with a namespace {@code ns}, and signs in. */
+    public TestTenant tenant(String name) {
+        return new TestTenant(
+                this,
+                operator()
+                        .post("/admin/v1/tenants", "{'name':'%s'}".formatted(name))
+                        .ok());
+    }
+
+    /** Moves every clock, then does the shards' upkeep that is due. */
+    public void advance(Duration duration) {
+        groups.advance(duration);
+        advancedMs.addAndGet(duration.toMillis());
+        for (int shard = 1; shard <= SHARDS; shard++) {
+            while (tables.tidy(shard)) {
+                groups.advance(Duration.ofMillis(1));
+            }
+        }
+    }
+
+    public Backend backend() {
+        return backend;
+    }
+
+    public MemoryObjectStore store() {
+        return store;
+    }
+
+    public MemoryGroups groups() {
+        return groups;
+    }
+
+    public MeterRegistry metrics() {
+        return metrics;
+    }
+
+    public List<Route> routes() {
+        return gateway.routes();
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        gateway.close();
+        backend.home().close();
+    }
+}
