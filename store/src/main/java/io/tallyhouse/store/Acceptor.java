@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Acceptor {
     private static final int PROMISE_BITS = 20;
+    /** More keys than this would hold up other messages on an I/O thread, even if they were all in memory. */
+    private static final int INLINE_KEYS = 16;
 
     private final Disk disk;
     private final BallotClock ballots;
@@ -40,11 +42,11 @@ final class Acceptor {
         floor = Math.max(floor, ballot);
     }
 
-    /** This node's synced votes, without leaving the calling thread if they are all recent. */
+    /** This node's synced votes, without leaving the calling thread if memory can tell. */
     CompletableFuture<Response> votes(List<String> keys, Response.Builder response) {
         Index index = disk.index();
         for (String key : keys) {
-            Row row = index.recentRow(key);
+            Row row = keys.size() <= INLINE_KEYS ? index.rowInMemory(key) : null;
             if (row == null) {
                 List<String> rest = keys.subList(response.getVotesCount(), keys.size());
                 return indexThreads.run(rest.stream().mapToInt(String::length).sum(), () -> {

@@ -80,6 +80,11 @@ final class Database implements Closeable {
         return access(() -> Optional.ofNullable(rocks.get(key)));
     }
 
+    /** False if the filters in memory rule the key out. Never touches the disk. */
+    boolean mayHave(byte[] key) {
+        return access(() -> rocks.keyMayExist(key, null));
+    }
+
     /** Up to {@code limit} entries from {@code from} and below {@code to}, as they were at one moment. */
     <T> List<T> scan(byte[] from, byte[] to, int limit, BiFunction<byte[], byte[], T> decode) {
         return access(() -> {

@@ -39,10 +39,11 @@ final class Index {
         return state.getCursorsOrDefault(peer, 0);
     }
 
-    /** Never touches the disk. */
+    /** Null if only the disk can tell. */
     @Nullable
-    Row recentRow(String key) {
-        return recent.get(key);
+    Row rowInMemory(String key) {
+        Row row = recent.get(key);
+        return row != null || database.mayHave(Section.ROWS.key(key)) ? row : Row.getDefaultInstance();
     }
 
     /** The default row if there is none. */

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterMap;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.transport.NettyTransport;
+import io.tallyhouse.transport.Service;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,12 +39,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,9 +87,13 @@ final class StoreBenchmark {
         }
         deleteAll("warm-up: delete", putAll("warm-up: put", count / 4, 256));
         List<StoredObject> objects = new ArrayList<>(putAll("put, 1 writer", 2_000, 1));
-        objects.addAll(putAll("put, 64 writers", count / 2, 64));
-        objects.addAll(putAll("put, 256 writers", count / 2, 256));
-        for (int perSecond : new int[] {10_000, 10_000, 50_000}) {
+        for (int writers : new int[] {64, 256, 1_024}) {
+            objects.addAll(putAll("put, " + writers + " writers", count / 3, writers));
+        }
+        checkAtRate("warm-up: check", objects, 10_000);
+        for (int perSecond : new int[] {10_000, 50_000}) {
+            atRate("floor: a thread", perSecond, _ -> {});
+            atRate("floor: an empty call", perSecond, this::callNextNode);
             checkAtRate("check", objects, perSecond);
         }
         timed("list, a table at a time", objects.size(), () -> tables.forEach(table -> via(0).list(table, "", 1_000)));
@@ -119,8 +128,16 @@ final class StoreBenchmark {
         return List.copyOf(objects);
     }
 
-    /** Open loop: latency counts from when each call was due. */
     private void checkAtRate(String name, List<StoredObject> objects, int perSecond) {
+        atRate(name, perSecond, call -> via(call).stat(objects.get(objects.size() - 1 - call % objects.size()).key()).orElseThrow());
+    }
+
+    private void callNextNode(int call) {
+        Futures.await(transports.get(NODES.get(call % 3)).call(NODES.get((call + 1) % 3), Service.QUERY, ByteString.EMPTY, Duration.ofSeconds(5)));
+    }
+
+    /** Open loop: latency counts from when each call was due. */
+    private static void atRate(String name, int perSecond, IntConsumer work) {
         Queue<Long> nanos = new ConcurrentLinkedQueue<>();
         int count = 5 * perSecond;
         timed(name, count, () -> {
@@ -129,11 +146,9 @@ final class StoreBenchmark {
                 for (int call = 0; call < count; call++) {
                     long dueNanos = startNanos + call * 1_000_000_000L / perSecond;
                     LockSupport.parkNanos(dueNanos - System.nanoTime());
-                    ObjectStore store = via(call);
-                    String key = objects.get(objects.size() - 1 - call % objects.size())
-                            .key();
+                    int number = call;
                     threads.execute(() -> {
-                        store.stat(key).orElseThrow();
+                        work.accept(number);
                         nanos.add(System.nanoTime() - dueNanos);
                     });
                 }
@@ -176,6 +191,7 @@ final class StoreBenchmark {
     private void start(String node) throws IOException {
         NettyTransport transport =
                 new NettyTransport(node, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECRET);
+        transport.onCall(Service.QUERY, (_, request) -> CompletableFuture.completedFuture(request));
         transports.put(node, transport);
         Map<String, String> addresses = new HashMap<>();
         transports.forEach((id, each) -> addresses.put(id, "127.0.0.1:" + each.port()));
