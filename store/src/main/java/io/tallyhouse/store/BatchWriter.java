@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.DiskState;
 import java.io.Closeable;
 import java.io.IOException;
@@ -99,7 +100,8 @@ final class BatchWriter implements Closeable {
                 LOG.error("The store cannot write, and refuses changes until it can", problem);
             }
             failing = true;
-            taken.forEach(step -> step.done().completeExceptionally(problem));
+            RequestException failure = Failure.UNKNOWN.because("the store cannot write to its disk");
+            taken.forEach(step -> step.done().completeExceptionally(failure));
         }
         space.refresh();
     }

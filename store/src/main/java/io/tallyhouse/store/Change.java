@@ -13,17 +13,17 @@ import org.jspecify.annotations.Nullable;
 final class Change {
     private final String key;
     private final UnaryOperator<Optional<Write>> rule;
-    private final boolean rewrites;
+    private final boolean repair;
     private final @Nullable Staged own;
     private @Nullable Staged copied;
     private @Nullable Write outcome;
     private boolean proposedOwnBytes;
     private boolean storedOwnBytes;
 
-    private Change(String key, UnaryOperator<Optional<Write>> rule, boolean rewrites, @Nullable Staged own) {
+    private Change(String key, UnaryOperator<Optional<Write>> rule, boolean repair, @Nullable Staged own) {
         this.key = key;
         this.rule = rule;
-        this.rewrites = rewrites;
+        this.repair = repair;
         this.own = own;
     }
 
@@ -55,6 +55,10 @@ final class Change {
         return Optional.ofNullable(outcome);
     }
 
+    boolean isRepair() {
+        return repair;
+    }
+
     boolean needsSpace() {
         return own != null;
     }
@@ -76,7 +80,7 @@ final class Change {
     boolean isMetBy(Tally tally, Optional<Write> next) {
         boolean canAddCopy =
                 !tally.hasEnoughCopies() && next.flatMap(this::bytesOf).isPresent();
-        return !rewrites && tally.isDecided() && next.equals(tally.write()) && !canAddCopy;
+        return !repair && tally.isDecided() && next.equals(tally.write()) && !canAddCopy;
     }
 
     Optional<Staged> bytesOf(Write write) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One ballot over a batch of keys with the same holders: learn the latest votes, then propose what follows. */
 final class Round {
+    /** No caller waits for a repair, and hearing from every holder often saves it from copying bytes. */
+    private static final long REPAIR_GRACE_NANOS = 1_000_000_000;
+
     private final Peers peers;
     private final List<String> holders;
     private final int majority;
@@ -77,9 +80,11 @@ final class Round {
                 .setNeedsSpace(changes.stream().anyMatch(Change::needsSpace));
         Replies replies =
                 peers.askAll(holders, Request.newBuilder().setPrepare(prepare).build());
+        long graceNanos = changes.stream().allMatch(Change::isRepair) ? REPAIR_GRACE_NANOS : Replies.STRAGGLER_NANOS;
         awaitMajority(
                 replies,
                 changes.size(),
+                graceNanos,
                 (answers, position) -> promised(answers, position).isDecided());
         if (replies.countFailures(DiskSpace.FULL) > holders.size() - majority) {
             throw replies.shortfall();
@@ -97,10 +102,13 @@ final class Round {
     }
 
     private void plan(Change change, Tally heard) {
-        // When all have answered and none can supply the latest write, waiting will not help. If only one voted for
-        // it, it never existed, and the others are a majority.
-        boolean lost = heard.votes().size() == holders.size() && heard.write().isPresent() && heard.copies() == 0;
-        boolean abandoned = lost && heard.withoutLatestWrite().votes().size() >= majority;
+        boolean allAnswered = heard.votes().size() == holders.size();
+        boolean lost = allAnswered && heard.write().isPresent() && heard.copies() == 0;
+        // A write that only one voted for never existed, and the others are a majority that may decide without it.
+        // Repair drops it, because its writer may have died so long ago that nothing would collect it any more.
+        boolean abandoned = (lost || change.isRepair())
+                && heard.write().isPresent()
+                && heard.withoutLatestWrite().votes().size() >= majority;
         Tally tally = abandoned ? heard.withoutLatestWrite() : heard;
 
         Optional<Write> next = change.applyTo(tally.write());
@@ -137,7 +145,7 @@ final class Round {
                     payloads.stream().map(staged -> staged.settledAt(node)).toArray(CompletableFuture<?>[]::new);
             replies.expect(node, CompletableFuture.allOf(delivered).thenCompose(_ -> peers.call(node, request)));
         }
-        awaitMajority(replies, proposing.size(), this::isAccepted);
+        awaitMajority(replies, proposing.size(), Replies.STRAGGLER_NANOS, this::isAccepted);
         for (int position = 0; position < proposing.size(); position++) {
             if (isAccepted(replies.answers().values(), position)) {
                 proposing.get(position).finish(request.getAccept().getProposals(position));
@@ -151,12 +159,13 @@ final class Round {
         return answers.stream().filter(answer -> answer.getGranted(position)).count() >= majority;
     }
 
-    /** Waits for a majority, and briefly for the rest unless the majority were {@code enough} for every key. */
-    private void awaitMajority(Replies replies, int keys, BiPredicate<Collection<Response>, Integer> enough) {
+    /** Waits for a majority, and a little for the rest unless the majority were {@code enough} for every key. */
+    private void awaitMajority(
+            Replies replies, int keys, long graceNanos, BiPredicate<Collection<Response>, Integer> enough) {
         if (replies.awaitUntil(answers -> answers.size() >= majority, deadline.remainingNanos())) {
             replies.awaitUntil(
                     answers -> IntStream.range(0, keys).allMatch(position -> enough.test(answers.values(), position)),
-                    Replies.STRAGGLER_NANOS);
+                    graceNanos);
         } else {
             tooFew = replies;
         }

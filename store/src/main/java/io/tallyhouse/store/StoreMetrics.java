@@ -24,6 +24,7 @@ final class StoreMetrics {
         gauge("store.object.bytes", Tags.empty(), () -> index.state().getObjectBytes());
         gauge("store.recovering", Tags.empty(), () -> index.state().getRecovering() ? 1 : 0);
         gauge("store.disk.full", Tags.empty(), () -> disk.space().isFull() ? 1 : 0);
+        gauge("store.disk.failing", Tags.empty(), () -> disk.writer().isFailing() ? 1 : 0);
         gauge("store.tombstones", Tags.empty(), () -> index.state().getTombstones());
         age("store.tombstones", Tags.empty(), () -> sweeper.oldestTombstone().map(FeedEntry::getAtMs));
         gauge("store.copies.wanted", Tags.empty(), () -> index.state().getWanted());

@@ -129,11 +129,19 @@ final class StoreBenchmark {
     }
 
     private void checkAtRate(String name, List<StoredObject> objects, int perSecond) {
-        atRate(name, perSecond, call -> via(call).stat(objects.get(objects.size() - 1 - call % objects.size()).key()).orElseThrow());
+        atRate(
+                name,
+                perSecond,
+                call -> via(call)
+                        .stat(objects.get(objects.size() - 1 - call % objects.size())
+                                .key())
+                        .orElseThrow());
     }
 
     private void callNextNode(int call) {
-        Futures.await(transports.get(NODES.get(call % 3)).call(NODES.get((call + 1) % 3), Service.QUERY, ByteString.EMPTY, Duration.ofSeconds(5)));
+        Futures.await(transports
+                .get(NODES.get(call % 3))
+                .call(NODES.get((call + 1) % 3), Service.QUERY, ByteString.EMPTY, Duration.ofSeconds(5)));
     }
 
     /** Open loop: latency counts from when each call was due. */

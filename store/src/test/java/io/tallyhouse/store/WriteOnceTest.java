@@ -88,6 +88,19 @@ class WriteOnceTest extends ThreeNodeTest {
     }
 
     @Test
+    void repairDropsAWriteThatNeverExistedInsteadOfBringingItUpLater() {
+        stopMaintenance();
+        leaveOneCopy("a", bytes(1, LARGE));
+
+        cluster.holders.forEach(cluster::stop);
+        List.of("b", "c", "a").forEach(cluster::start);
+        cluster.awaitRepaired();
+
+        assertThat(cluster.via("a").stat("k")).isEmpty();
+        eventually(() -> assertThat(cluster.dataFiles("a")).isEmpty());
+    }
+
+    @Test
     void aKeyIsFreeAgainIfItsOnlyUnacknowledgedCopyIsDamaged() throws IOException {
         stopMaintenance();
         leaveOneCopy("a", bytes(1, SMALL));
