@@ -32,14 +32,17 @@ the orphan sweep removes.
   case pays, and the common one does not. The checksum only has to tell apart one tenant's own writes of one key and size.
 - A resend can also overtake the first attempt and delete the parts under it. The loser takes the same path.
 
-A tiny file thus costs two writes, one look-up, one read and one delete in the store.
+A tiny file thus costs two writes, one look-up, one read and one delete in the store. On three nodes of one heavily
+loaded machine (load average over 40 on 32 cores), the median of 300 files of 100 bytes was 17 ms from pyarrow, against 7 ms
+for a PUT from boto3. Passing over the parts for a tiny file would need the node to remember them, so that was accepted.
 
 ## Long completions
 
 Copying gigabytes takes longer than an SDK's read timeout, and each resend would start another copy. S3's answer is to send
 200 early, then spaces, then the result or an error, and the SDKs know it. We do that only after a second, so that quick
 refusals keep their status: an error inside a 200 is treated as a server fault and resent. The copy runs on its own thread
-and finishes even if the client has left.
+and finishes even if the client has left. On the same machine boto3 uploaded 1.2 GB in parts in 18 s, and 2.2 GB in one PUT
+in 10 s; pyarrow and s3fs waited out completions of several seconds.
 
 ## What is given up
 

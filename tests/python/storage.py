@@ -35,7 +35,7 @@ class Storage:
     def key(self, relative: str) -> str:
         return self.path(relative).removeprefix(f"{BUCKET}/")
 
-    def boto3(self) -> Any:
+    def boto3(self, attempts: int = 5) -> Any:
         return boto3.client(
             "s3",
             endpoint_url=self.endpoint,
@@ -43,7 +43,7 @@ class Storage:
             aws_access_key_id=self.key_id,
             aws_secret_access_key=self.secret,
             aws_session_token=self.token,
-            config=botocore.config.Config(s3={"addressing_style": "path"}),
+            config=botocore.config.Config(s3={"addressing_style": "path"}, retries={"total_max_attempts": attempts}),
         )
 
     def pyarrow(self) -> Any:

@@ -68,10 +68,10 @@ class Tenant:
         assert created["config"]["s3.region"]
         return NativeTable(self, name)
 
-    def pyiceberg(self) -> Catalog:
+    def pyiceberg(self, **options: str) -> Catalog:
         """Stock PyIceberg, given only a URL, a client id and a secret, and on another node than the native calls."""
         return load_catalog(
-            self.name, uri=self.cluster.nodes[1].url, credential=f"{self.client_id}:{self.client_secret}"
+            self.name, uri=self.cluster.nodes[1].url, credential=f"{self.client_id}:{self.client_secret}", **options
         )
 
 

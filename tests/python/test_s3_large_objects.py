@@ -1,4 +1,4 @@
-"""Nodes with a small heap carry objects that are many times its size. Needs Linux and 10 GB of disk."""
+"""Nodes with a small heap carry objects that are many times its size. Needs Linux and 15 GB of disk."""
 
 import io
 import random
