@@ -122,7 +122,7 @@ final class Exchange {
      * reset the connection, and the client would see that instead of our reply.
      */
     boolean finish() {
-        if (!reusable) {
+        if (!reusable && channel.isActive()) {
             var _ = channel.shutdownOutput();
         }
         return body.discard(stall) && reusable;
