@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -19,13 +20,25 @@ public final class HomeMachine implements StateMachine {
     @Override
     public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
         HomeCommand command = HomeRows.parse(HomeCommand.parser(), encoded.toByteArray());
-        return reply(() -> KeyRows.firstAnswer(command, position, rows).orElseGet(() -> run(command, position, rows)));
+        return reply(
+                () -> KeyRows.firstAnswer(command, position, rows).orElseGet(() -> runOnce(command, position, rows)));
     }
 
     @Override
     public ByteString query(ByteString encoded, LogPosition position, Rows rows) {
         HomeQuery query = HomeRows.parse(HomeQuery.parser(), encoded.toByteArray());
         return reply(() -> answer(query, position, rows));
+    }
+
+    private static HomeReply runOnce(HomeCommand command, LogPosition position, WritableRows rows) {
+        try {
+            return run(command, position, rows);
+        } catch (RequestException refusal) {
+            // A deleted tenant must gain no rows.
+            return refusal.failure() == Failure.FORBIDDEN
+                    ? refused(refusal)
+                    : KeyRows.remember(command, refused(refusal), position, rows);
+        }
     }
 
     private static HomeReply run(HomeCommand command, LogPosition position, WritableRows rows) {
@@ -80,11 +93,14 @@ public final class HomeMachine implements StateMachine {
         try {
             return work.get().toByteString();
         } catch (RequestException refusal) {
-            return HomeReply.newBuilder()
-                    .setFailure(refusal.failure().name())
-                    .setMessage(refusal.getMessage())
-                    .build()
-                    .toByteString();
+            return refused(refusal).toByteString();
         }
+    }
+
+    private static HomeReply refused(RequestException refusal) {
+        return HomeReply.newBuilder()
+                .setFailure(refusal.failure().name())
+                .setMessage(refusal.getMessage())
+                .build();
     }
 }

@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 
-/** The request keys of changes to names and namespaces. Only a change that was applied uses its key up. */
+/**
+ * The request keys of changes to names and namespaces. A refusal is remembered like a success: otherwise a stalled copy
+ * of a drop that was answered "no such table" could wake up later and drop a new table of that name.
+ */
 final class KeyRows {
     /** A key is kept this much longer than promised, so a client's fast clock cannot make a forgotten one look new. */
     private static final long CLOCK_MARGIN_MS = Duration.ofMinutes(10).toMillis();

@@ -52,7 +52,18 @@ record NameChanges(HomeShards shards, TableLifecycle lifecycle, Settler settler)
 
     /** Throws what reserving would, once no other change is in the way. */
     HomeReply rehearse(Tenant tenant, HomeCommand.Builder reservation) {
-        return settler.unblocked(tenant.homeShard(), () -> shards.rehearse(tenant.homeShard(), reservation));
+        reservation.getReserveBuilder().clearTable();
+        return settler.unblocked(tenant.homeShard(), () -> {
+            try {
+                return shards.rehearse(tenant.homeShard(), reservation);
+            } catch (RequestException refusal) {
+                if (!reservation.hasKey() || refusal.failure() == Failure.UNAVAILABLE) {
+                    throw refusal;
+                }
+                // Only a refusal that goes through the log binds the other requests with this key.
+                return changingNothing(() -> shards.propose(tenant.homeShard(), reservation));
+            }
+        });
     }
 
     /** Runs a preparatory step. Whatever becomes of it, the request certainly has no effect if it stops here. */

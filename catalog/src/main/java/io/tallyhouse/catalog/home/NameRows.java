@@ -48,11 +48,13 @@ final class NameRows {
         return reply.build();
     }
 
-    /** Reserves nothing if it is blocked, or if the old name has passed to another table. */
+    /** Reserves nothing if it names no table, if it is blocked, or if the old name has passed to another table. */
     static HomeReply reserve(HomeCommand command, LogPosition position, WritableRows rows) {
         NameChange wanted = command.getReserve();
         HomeReply checked = check(wanted, rows);
-        if (checked.hasBlocker() || (wanted.hasFrom() && !checked.getTable().equals(wanted.getTable()))) {
+        if (!wanted.hasTable()
+                || checked.hasBlocker()
+                || (wanted.hasFrom() && !checked.getTable().equals(wanted.getTable()))) {
             return checked;
         }
         NameChange.Builder numbered = wanted.toBuilder().setId(ChoreRows.id(ChoreRows.LEASE_MS, position));

@@ -154,6 +154,17 @@ class NameIdentityTest {
     }
 
     @Test
+    void aLateCopyOfARefusedDropSparesATableCreatedSince() {
+        Runnable drop = () -> cluster.names.drop(tenant, Kind.TABLE, name("t"), key("k"));
+        assertFails(Failure.NO_SUCH_TABLE, drop);
+        TableId table = cluster.create("t");
+
+        assertFails(Failure.NO_SUCH_TABLE, drop);
+
+        assertThat(cluster.find("t")).contains(table);
+    }
+
+    @Test
     void aForgottenKeyIsRecognisedByItsAge() {
         Optional<RequestKey> key = key(new UUID(cluster.groups.clock().millis() << 16 | 0x7000, 1L << 63).toString());
         cluster.create("t");

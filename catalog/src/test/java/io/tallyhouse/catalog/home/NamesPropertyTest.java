@@ -47,6 +47,10 @@ class NamesPropertyTest {
         final Change change = draw(number);
         TableId staged;
         boolean applied;
+        /** The refusal that its sender was given, which is final. */
+        Optional<Failure> refusal = Optional.empty();
+        /** Those that were right when one of its commands could have arrived; the key may have kept one. */
+        final Set<Optional<Failure>> earlierRefusals = new HashSet<>();
     }
 
     /** @param disowned its sender was told that the attempt changed nothing */
@@ -118,14 +122,24 @@ class NamesPropertyTest {
         cluster.network.delayed.forEach(delivery -> late.add(new Late(request, delivery, disowned)));
         cluster.network.delayed.clear();
         if (!unknown && !failure.equals(Optional.of(Failure.UNAVAILABLE))) {
-            assertThat(failure)
-                    .as("%s in %s", request.change, model)
-                    .isEqualTo(request.applied ? Optional.empty() : model.refusal(request.change));
+            checkAnswer(request, failure);
         }
         account(request, disowned);
         assertThat(request.applied || failure.isPresent())
                 .as("acknowledged, so applied")
                 .isTrue();
+    }
+
+    private void checkAnswer(Request request, Optional<Failure> answer) {
+        if (request.applied || request.refusal.isPresent()) {
+            assertThat(answer).as("the first answer to %s", request.change).isEqualTo(request.refusal);
+        } else if (!request.earlierRefusals.contains(answer)) {
+            assertThat(answer).as("%s in %s", request.change, model).isEqualTo(model.refusal(request.change));
+        }
+        // Staging has no key, so its refusal binds nothing.
+        if (!(request.change instanceof Create create && create.staged() && request.staged == null)) {
+            request.refusal = answer;
+        }
     }
 
     private void deliver(Late message) {
@@ -135,9 +149,12 @@ class NamesPropertyTest {
 
     /** Whatever has just changed must be this request taking effect, legally and for the first time. */
     private void account(Request request, boolean disowned) {
+        model.refusal(request.change).ifPresent(refusal -> request.earlierRefusals.add(Optional.of(refusal)));
         NameModel actual = actual();
         if (!actual.equals(model)) {
-            assertThat(disowned).as("a refused %s took effect", request.change).isFalse();
+            assertThat(disowned || request.refusal.isPresent())
+                    .as("a refused %s took effect", request.change)
+                    .isFalse();
             assertThat(request.applied)
                     .as("%s took effect twice", request.change)
                     .isFalse();
