@@ -15,12 +15,14 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 
 /** Credentials that read and write one table's location. */
 public record CredentialRoutes(Backend backend) implements RouteSet {
-    private static final Duration LIFETIME = Duration.ofHours(1);
+    private static final Duration LONGEST_LIFETIME = Duration.ofHours(1);
     /** Covers an upload that starts just before its credentials end, and clocks that differ. */
-    private static final Duration MARGIN = Duration.ofMinutes(10);
+    private static final int MARGIN_DIVISOR = 6;
 
     @Override
     public void addTo(Routes routes) {
@@ -38,8 +40,11 @@ public record CredentialRoutes(Backend backend) implements RouteSet {
     }
 
     private Response vend(Request request, TableRef table) {
-        Instant expiresAt = backend.clock().instant().plus(LIFETIME);
-        backend.catalog().commits().allowWrites(table, LIFETIME.plus(MARGIN));
+        // They keep a dropped table's tombstone, and should not keep it longer than a load does.
+        Duration lifetime = Collections.min(
+                List.of(LONGEST_LIFETIME, backend.catalog().pins().holdDuration()));
+        Instant expiresAt = backend.clock().instant().plus(lifetime);
+        backend.catalog().commits().allowWrites(table, lifetime.plus(lifetime.dividedBy(MARGIN_DIVISOR)));
         StorageAccess.Grant grant = backend.storage().readWrite(request.tenant(), table.id(), expiresAt);
         return Response.json(Json.object().set("storage-credentials", grant.storageCredentials()))
                 .header("Cache-Control", "no-store");
