@@ -72,7 +72,7 @@ final class PromisedFiles implements RenderedObjects {
     private StoredObject metadataFile(TableId table, TableVersion version) {
         return renderings.once(table, version.snapshotId(), version.path(), file -> {
             TableDescription now = catalog.tables().describe(TableRef.byId(table));
-            if (version.floor() > now.getHead().getSnapshotId()) {
+            if (version.snapshotId() > now.getHead().getSnapshotId()) {
                 throw Failure.NOT_FOUND.because("the table never had the version " + version);
             }
             Definition definition = catalog.tables().definition(table, version.definitionVersion());

@@ -71,15 +71,7 @@ public final class TableCommitter {
 
     /** Ask before refusing: a client that is refused deletes the files of its commit. */
     public boolean wasApplied(TableId table, CommitRequest request) {
-        try {
-            return !request.keys().isEmpty()
-                    && catalog.commits().firstAnswer(table, request.keys()).isPresent();
-        } catch (RequestException failure) {
-            if (failure.failure() == Failure.NO_SUCH_TABLE) {
-                return false;
-            }
-            throw failure;
-        }
+        return catalog.commits().firstAnswer(table, request.keys()).isPresent();
     }
 
     private void attempt(TableRef table, TableDescription now, CommitRequest request) {

@@ -32,7 +32,8 @@ public record Renderings(Catalog catalog, ObjectStore store) {
                 .map(rendering -> object(table, rendering))
                 .orElseGet(() -> {
                     catalog.commits().allowWrites(TableRef.byId(table), WRITE_TIME);
-                    StoreOutputFile file = newFile(table, "file", "");
+                    StoreOutputFile file =
+                            newFile(table, "file", "-" + promisedPath.substring(RenderedObjects.DIRECTORY.length()));
                     writer.accept(file);
                     return record(table, snapshotId, promisedPath, file.object(), List.of(), List.of());
                 });

@@ -64,8 +64,7 @@ public final class Views {
         List<RequestKey> keys = key.stream().toList();
         for (int attempt = 1; ; attempt++) {
             Definition definition = catalog.tables().describe(view).getDefinition();
-            if (key.isPresent()
-                    && catalog.commits().firstAnswer(view.id(), keys).isPresent()) {
+            if (catalog.commits().firstAnswer(view.id(), keys).isPresent()) {
                 return;
             }
             ViewMetadata next = updated(view.id(), definition, request);

@@ -1,0 +1,138 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdate.AddSchema;
+import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
+import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.junit.jupiter.api.Test;
+
+class EvolutionTest {
+    private final Lake lake = new Lake();
+    private final TableRef table = lake.create(Map.of());
+    private final Table engine = lake.engine(table);
+
+    @Test
+    void legalChangesLandBesideNativeCommits() {
+        DataFile before = lake.append(table, 4);
+        engine.updateSchema()
+                .addColumn("place", Types.StructType.of(NestedField.required(1, "city", Types.StringType.get())))
+                .renameColumn("name", "title")
+                .updateColumn("day", Types.LongType.get())
+                .makeColumnOptional("id")
+                .commit();
+        engine.replaceSortOrder().asc("title").commit();
+
+        assertThat(engine.schema().findField("place.city").isRequired()).isTrue();
+        assertThat(engine.sortOrder().isSorted()).isTrue();
+        assertThat(Lake.paths(engine.newScan().filter(Expressions.equal("day", 1L))))
+                .containsExactly(before.location());
+    }
+
+    @Test
+    void illegalChangesAreRefusedWithTheirCause() {
+        engine.updateSchema()
+                .addColumn("gone", Types.StringType.get())
+                .addColumn("tags", Types.MapType.ofOptional(1, 2, Types.IntegerType.get(), Types.StringType.get()))
+                .commit();
+        engine.updateSchema().deleteColumn("gone").commit();
+        Type longKeys = Types.MapType.ofOptional(6, 7, Types.LongType.get(), Types.StringType.get());
+        Type nestedName = Types.StructType.of(engine.schema().findField("name"));
+
+        assertRefused(
+                1, NestedField.required(1, "id", Types.IntegerType.get()), "'id' cannot change type from long to int");
+        assertRefused(3, NestedField.required(3, "name", Types.StringType.get()), "'name' cannot become required");
+        assertRefused(
+                0, NestedField.required(9, "more", Types.StringType.get()), "'more' is new, so it cannot be required");
+        assertRefused(0, NestedField.optional(4, "back", Types.LongType.get()), "id 4 of a dropped column");
+        assertRefused(5, NestedField.optional(5, "tags", longKeys), "keys cannot change");
+        assertRefused(3, NestedField.optional(9, "box", nestedName), "cannot move");
+        assertRefused(
+                2,
+                NestedField.optional(9, "other", Types.LongType.get()),
+                "Cannot find source column for partition field");
+        assertRefused(0, NestedField.optional(9, "any", Types.VariantType.get()), "not supported until v3");
+    }
+
+    @Test
+    void filesKeepTheirPartitionsAfterThePartitionColumnIsDropped() {
+        DataFile old = lake.append(table, 2);
+        engine.refresh();
+        engine.updateSpec().removeField("day").commit();
+        engine.updateSchema().deleteColumn("day").commit();
+        lake.append(table, 1);
+        DataFile last = lake.append(table, 1);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(last));
+        lake.collectAfter(Duration.ofDays(2), table);
+        engine.refresh();
+
+        assertThat(Lake.paths(engine.newScan())).hasSize(2).contains(old.location());
+        PartitionSpec byDay =
+                PartitionSpec.builderFor(Lake.SCHEMA).identity("day").build();
+        List<Object> days = new ArrayList<>();
+        engine.currentSnapshot().allManifests(engine.io()).stream()
+                .filter(manifest -> manifest.partitionSpecId() == 0)
+                .forEach(manifest -> CoreInternals.forEachLive(
+                        manifest,
+                        engine.io().newInputFile(manifest.path()),
+                        byDay,
+                        entry -> days.add(entry.file().partition().get(0, Object.class))));
+        assertThat(days).containsExactly(2);
+
+        engine.newDelete().deleteFile(old.location()).commit();
+        assertThat(Lake.paths(engine.newScan())).hasSize(1);
+    }
+
+    @Test
+    void aSpecIsUnlistedOnlyOnceItHasNoFiles() {
+        DataFile old = lake.append(table, 1);
+        engine.refresh();
+        engine.updateSpec().addField(Expressions.bucket("id", 3)).commit();
+        List<MetadataUpdate> removal = List.of(new RemovePartitionSpecs(Set.of(0)));
+        assertThatThrownBy(() -> EngineOperations.of(engine).send(List.of(), removal))
+                .hasMessageContaining("still in use");
+
+        engine.newDelete().deleteFile(old).commit();
+        engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
+        engine.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanExpiredMetadata(true)
+                .commit();
+
+        assertThat(engine.specs()).containsOnlyKeys(1);
+        assertThat(Lake.paths(engine.newScan())).hasSize(1);
+    }
+
+    private void assertRefused(int withoutId, NestedField with, String cause) {
+        Schema before = engine.schema();
+        Schema next = new Schema(Stream.concat(
+                        before.columns().stream().filter(field -> field.fieldId() != withoutId), Stream.of(with))
+                .toList());
+        assertThatThrownBy(() -> EngineOperations.of(engine)
+                        .send(List.of(), List.of(new AddSchema(next), new SetCurrentSchema(-1))))
+                .hasMessageContaining(cause)
+                .extracting("failure")
+                .isEqualTo(Failure.INVALID);
+        assertThat(lake.engine(table).schema().sameSchema(before)).isTrue();
+    }
+}

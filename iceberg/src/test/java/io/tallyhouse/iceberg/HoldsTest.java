@@ -1,0 +1,111 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.iceberg.metadata.Listing;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.RenderedObjects;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HoldsTest {
+    private final Lake lake = new Lake();
+    private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "3"));
+
+    @Test
+    void whatALoadShowedOutlastsCompactionExpiryAndDrop() {
+        DataFile first = lake.append(table, 1);
+        Table engine = lake.engine(table);
+        Listing loaded = lake.node.loader().load(table);
+        lake.commit(table, Operation.REPLACE, List.of(lake.dataFile(table, 1)), List.of(first));
+        IntStream.range(0, 5).forEach(id -> lake.append(table, id));
+        lake.engine(table).updateProperties().set("owner", "sales").commit();
+        lake.memory.drop(table.id());
+
+        lake.collectAfter(Duration.ofHours(24), table);
+        assertThat(Lake.paths(engine.newScan())).containsExactly(first.location());
+        assertThat(engine.io().newInputFile(first.location()).exists()).isTrue();
+        assertThat(engine.io().newInputFile(loaded.metadataLocation()).newStream())
+                .hasContent(EngineOperations.json(loaded));
+
+        lake.collectAfter(Lake.AGES, table);
+        assertThat(lake.rendered(table)).isEmpty();
+        assertThatThrownBy(
+                        () -> engine.io().newInputFile(engine.currentSnapshot().manifestListLocation()))
+                .isInstanceOf(NotFoundException.class);
+    }
+
+    @Test
+    void readingAnOlderSnapshotHoldsItAndNoOther() {
+        DataFile first = lake.append(table, 1);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(first));
+        lake.append(table, 2);
+        Table engine = lake.engine(table);
+        assertThat(Lake.paths(engine.newScan().useSnapshot(1))).containsExactly(first.location());
+
+        IntStream.range(0, 5).forEach(id -> lake.append(table, id));
+        lake.collectAfter(Duration.ofHours(24), table);
+
+        assertThat(engine.io().newInputFile(first.location()).exists()).isTrue();
+        assertThatThrownBy(() -> Lake.paths(engine.newScan().useSnapshot(2))).isInstanceOf(NotFoundException.class);
+    }
+
+    @Test
+    void everyEarlierMetadataFileCanBeRead() {
+        lake.append(table, 1);
+        lake.memory.advance(Duration.ofSeconds(1));
+        lake.engine(table).updateProperties().set("owner", "sales").commit();
+        lake.append(table, 2);
+        Table engine = lake.engine(table);
+
+        assertThat(EngineOperations.of(engine).current().previousFiles().stream()
+                        .map(entry -> TableMetadataParser.read(engine.io(), entry.file()))
+                        .map(past -> past.lastSequenceNumber() + " " + past.property("owner", "none")))
+                .containsExactly("0 none", "1 none", "1 sales");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "snap-2.avro",
+                "snap-01.avro",
+                "2-1-1.metadata.json",
+                "1-9-1.metadata.json",
+                "1-1-7.metadata.json",
+                "x"
+            })
+    void aNameThatWasNeverPromisedIsAbsentAndWritesNothing(String name) {
+        lake.append(table, 1);
+        assertThat(lake.node.renderedObjects().resolve(table.id(), RenderedObjects.DIRECTORY + name))
+                .isEmpty();
+        assertThat(lake.rendered(table)).isEmpty();
+    }
+
+    @Test
+    void nodesThatRenderAtOnceServeTheSameBytes() {
+        lake.append(table, 1);
+        assertThat(IntStream.range(0, 8)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(
+                                8,
+                                _ -> lake.newNode()
+                                        .renderedObjects()
+                                        .resolve(table.id(), PromisedNames.list(1))
+                                        .orElseThrow()))
+                        .distinct())
+                .hasSize(1);
+    }
+}

@@ -1,0 +1,140 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.iceberg.commit.CommitRequest;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataUpdate.AddSchema;
+import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.api.Test;
+
+class RenderingCostTest {
+    private static final int MANY_FILES = 30_000;
+
+    private final Lake lake = new Lake();
+    private final TableRef table = lake.create(Map.of());
+
+    @Test
+    void aLoadAfterOneCommitWritesOneManifestAndTheList() {
+        bulkLoad();
+        lake.append(table, 1);
+
+        List<StoredObject> written = writtenBy(() -> lake.newNode().loader().load(table));
+
+        assertThat(written).hasSize(2).allMatch(object -> object.size() < 10_000);
+        assertThat(writtenBy(() -> lake.newNode().loader().load(table))).isEmpty();
+    }
+
+    @Test
+    void removingAFileRewritesOnlyItsManifest() {
+        List<DataFile> files = bulkLoad();
+        lake.commit(table, Operation.DELETE, List.of(), List.of(files.get(MANY_FILES / 2)));
+
+        assertThat(writtenBy(() -> renderHead(lake.newNode())))
+                .as("its manifest, the removal and the list")
+                .hasSize(3);
+        assertThat(Lake.paths(lake.engine(table).newScan()))
+                .hasSize(MANY_FILES - 1)
+                .doesNotContain(files.get(MANY_FILES / 2).location());
+    }
+
+    @Test
+    void manifestsStayFewWhenEverySnapshotIsLoaded() {
+        for (int id = 0; id < 600; id++) {
+            lake.append(table, id);
+            lake.node.loader().load(table);
+        }
+        Table engine = lake.engine(table);
+        assertThat(engine.currentSnapshot().allManifests(engine.io())).hasSizeLessThan(16);
+        assertThat(Lake.paths(engine.newScan())).hasSize(600).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void walkingBackThroughUnrenderedHistoryDoesNotRenderEachSnapshotFromScratch() {
+        int snapshots = 500;
+        IntStream.range(0, snapshots).forEach(id -> lake.append(table, id));
+        Table engine = lake.engine(table);
+
+        long entries = 0;
+        for (Snapshot snapshot : SnapshotUtil.currentAncestors(engine)) {
+            entries += snapshot.allManifests(engine.io()).stream()
+                    .filter(manifest -> manifest.snapshotId() == snapshot.snapshotId())
+                    .mapToLong(manifest -> manifest.addedFilesCount() + manifest.existingFilesCount())
+                    .sum();
+        }
+        assertThat(entries).as("from scratch it would be 125,250").isLessThan(20L * snapshots);
+    }
+
+    @Test
+    void aLoadStaysSmallAfterManyCommitsAndSchemaChanges() {
+        Commit empty = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                .build();
+        EngineOperations operations = EngineOperations.of(lake.engine(table));
+        Schema schema = Lake.SCHEMA;
+        for (int change = 0; change < 1000; change++) {
+            schema = new Schema(
+                    schema.findField(1),
+                    schema.findField(2),
+                    NestedField.optional(3, "name" + change, Types.StringType.get()));
+            lake.node
+                    .committer()
+                    .commit(
+                            table,
+                            new CommitRequest(
+                                    List.of(), List.of(new AddSchema(schema), new SetCurrentSchema(-1)), List.of()));
+            for (int commit = 0; commit < 100; commit++) {
+                lake.catalog.commits().commit(table, empty);
+            }
+            lake.memory.tidy();
+        }
+        TableMetadata loaded = operations.refresh();
+
+        assertThat(loaded.lastSequenceNumber()).isEqualTo(100_000);
+        assertThat(loaded.schema().findField("name999")).isNotNull();
+        assertThat(loaded.schemas()).hasSize(20);
+        assertThat(loaded.snapshots())
+                .hasSize(1000)
+                .allMatch(snapshot -> loaded.schemasById().containsKey(snapshot.schemaId()));
+        assertThat(EngineOperations.json(lake.node.loader().load(table))).hasSizeLessThan(600_000);
+    }
+
+    private List<DataFile> bulkLoad() {
+        List<DataFile> files = IntStream.range(0, MANY_FILES)
+                .mapToObj(id -> lake.dataFile(table, id))
+                .toList();
+        lake.commit(table, Operation.APPEND, files, List.of());
+        renderHead(lake.node);
+        return files;
+    }
+
+    private void renderHead(IcebergService node) {
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(lake.head(table))))
+                .isPresent();
+    }
+
+    private List<StoredObject> writtenBy(Runnable action) {
+        List<StoredObject> before = lake.rendered(table);
+        action.run();
+        renderHead(lake.node);
+        return lake.rendered(table).stream()
+                .filter(object -> !before.contains(object))
+                .toList();
+    }
+}
