@@ -13,6 +13,19 @@
   <description>Whole-cluster, fault and real-client tests</description>
 
   <dependencies>
+    <!-- The stock client's S3FileIO. The bundle comes first, so that its whole SDK wins over the client's few parts. -->
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws-bundle</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-bench</artifactId>

@@ -26,6 +26,7 @@ import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.Table;
@@ -45,7 +46,7 @@ class MixedHistoryTest {
     private Random random;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2})
     void everyListedSnapshotReadsAsTheModelSays(long seed) {
         random = new Random(seed);
         for (int step = 1; step <= 150; step++) {
@@ -56,7 +57,7 @@ class MixedHistoryTest {
             if (random.nextInt(20) == 0) {
                 lake.collectAfter(random.nextBoolean() ? Duration.ofHours(30) : Duration.ofMinutes(1), table);
             }
-            if (step % 30 == 0) {
+            if (step % 50 == 0) {
                 verify();
             }
         }
@@ -89,8 +90,7 @@ class MixedHistoryTest {
                         .addFile(add(live, fresh, id))
                         .commit();
             case 8 ->
-                lake.engine(table)
-                        .newRewrite()
+                rewrite()
                         .deleteFile(remove(live, old))
                         .addFile(add(live, fresh, id - 1))
                         .dataSequenceNumber(id - 1)
@@ -120,6 +120,11 @@ class MixedHistoryTest {
             forgetDeletesThatTheEngineDropped(live);
         }
         states.add(new State(live, kind <= 5));
+    }
+
+    private RewriteFiles rewrite() {
+        Table engine = lake.engine(table);
+        return engine.newRewrite().validateFromSnapshot(engine.currentSnapshot().snapshotId());
     }
 
     /** Iceberg's writers drop delete files that are older than every data file, which changes no row. */

@@ -33,7 +33,10 @@ class RetentionTest {
         engine.manageSnapshots().createTag("audit", 2).commit();
         Snapshot third = engine.snapshot(3);
 
-        assertThatThrownBy(() -> engine.expireSnapshots().expireSnapshotId(4).commit())
+        assertThatThrownBy(() -> engine.expireSnapshots()
+                        .expireOlderThan(0)
+                        .expireSnapshotId(4)
+                        .commit())
                 .hasMessageContaining("all older ones");
         engine.expireSnapshots()
                 .expireOlderThan(Long.MAX_VALUE)

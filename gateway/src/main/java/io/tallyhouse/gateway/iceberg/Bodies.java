@@ -1,6 +1,7 @@
 package io.tallyhouse.gateway.iceberg;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Preconditions;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.catalog.TableName;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -20,6 +21,9 @@ final class Bodies {
 
     static UpdateTableRequest update(Request request) {
         ObjectNode body = request.json();
-        return Request.validated("commit", () -> UpdateTableRequestParser.fromJson(body));
+        return Request.validated("commit", () -> {
+            Preconditions.checkArgument(body.has("updates"), "it has no updates");
+            return UpdateTableRequestParser.fromJson(body);
+        });
     }
 }

@@ -1,0 +1,268 @@
+package io.tallyhouse.tests.iceberg;
+
+import static io.tallyhouse.tests.iceberg.StockClient.name;
+import static io.tallyhouse.tests.iceberg.StockClient.readIds;
+import static io.tallyhouse.tests.iceberg.StockClient.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.RawHttp;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataTableType;
+import org.apache.iceberg.MetadataTableUtils;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.view.View;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StockClientIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3);
+
+    private final TenantCredentials credentials = CLUSTER.newTenant();
+    private final Tenant tenant = CLUSTER.signIn(credentials, CLUSTER.nodes().getLast());
+    private final RESTCatalog catalog = connect(Map.of());
+
+    @AfterEach
+    void close() throws IOException {
+        catalog.close();
+    }
+
+    @Test
+    void nativeAndEngineCommitsReadTheSameEverywhere() {
+        Table table = catalog.createTable(name("events"), Events.SCHEMA);
+        var nativeTable = tenant.table(name("events"));
+        nativeTable.append(Events.rows(1, 2));
+        DataFile engines = write(table, 3, 4);
+        table.newAppend().appendFile(engines).commit();
+        nativeTable.append(Events.rows(5));
+        table.newRowDelta()
+                .addDeletes(StockClient.deleteIds(table, 1))
+                .addDeletes(StockClient.deletePosition(table, engines.location(), 0))
+                .commit();
+        nativeTable.append(Events.rows(1));
+        table.refresh();
+
+        assertThat(readIds(table)).containsExactly(1L, 2L, 4L, 5L);
+        assertThat(Events.readIds(nativeTable)).containsExactlyInAnyOrder(1L, 2L, 4L, 5L);
+        assertThat(readIds(IcebergGenerics.read(table).useSnapshot(1))).containsExactly(1L, 2L);
+        assertThat(readIds(IcebergGenerics.read(table).appendsBetween(1, 3))).containsExactly(3L, 4L, 5L);
+        assertThat(readIds(connect(Map.of("scan-planning-mode", "server")).loadTable(name("events"))))
+                .containsExactly(1L, 2L, 4L, 5L);
+        for (MetadataTableType type : EnumSet.complementOf(EnumSet.of(MetadataTableType.POSITION_DELETES))) {
+            assertThat(MetadataTableUtils.createMetadataTableInstance(table, type)
+                            .newScan()
+                            .planFiles())
+                    .as(type.name())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aStagedTableAppearsWithItsRowsAndOnlyOneOfTwoWins() {
+        Transaction winner = catalog.buildTable(name("events"), Events.SCHEMA).createTransaction();
+        Transaction loser = catalog.buildTable(name("events"), Events.SCHEMA).createTransaction();
+        winner.newAppend().appendFile(write(winner.table(), 1)).commit();
+        winner.updateSchema().addColumn("extra", Types.StringType.get()).commit();
+        loser.newAppend().appendFile(write(loser.table(), 2)).commit();
+        assertThat(catalog.tableExists(name("events"))).isFalse();
+
+        winner.commitTransaction();
+
+        assertThatThrownBy(loser::commitTransaction).isInstanceOf(AlreadyExistsException.class);
+        assertThat(readIds(catalog.loadTable(name("events")))).containsExactly(1L);
+        assertThat(tenant.table(name("events")).schema().findField("extra")).isNotNull();
+    }
+
+    @Test
+    void createOrReplaceStartsAfreshAndKeepsHistory() {
+        catalog.buildTable(name("events"), Events.SCHEMA)
+                .withPartitionSpec(
+                        PartitionSpec.builderFor(Events.SCHEMA).identity("name").build())
+                .create();
+        tenant.table(name("events")).append(Events.rows(1));
+        Schema other = new Schema(NestedField.required(1, "id", Types.LongType.get()));
+        Transaction replace = catalog.buildTable(name("events"), other).createOrReplaceTransaction();
+        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
+        replace.commitTransaction();
+
+        Table table = catalog.loadTable(name("events"));
+        assertThat(readIds(table)).containsExactly(2L);
+        assertThat(table.currentSnapshot().parentId()).isNull();
+        assertThat(table.newScan().useSnapshot(1).planFiles()).hasSize(1);
+        assertThat(Events.readIds(tenant.table(name("events")))).containsExactly(2L);
+
+        Schema retyped = new Schema(NestedField.required(1, "id", Types.StringType.get()));
+        catalog.buildTable(name("events"), retyped).replaceTransaction().commitTransaction();
+        assertThat(catalog.loadTable(name("events")).newScan().planFiles()).isEmpty();
+    }
+
+    @Test
+    void aPlanComesInPagesAndFollowsRenamedColumns() {
+        Table table = catalog.createTable(
+                name("events"),
+                Events.SCHEMA,
+                PartitionSpec.builderFor(Events.SCHEMA).identity("id").build(),
+                Map.of("compaction.enabled", "false"));
+        var nativeTable = tenant.table(name("events"));
+        for (long first = 0; first < 1100; first += 100) {
+            nativeTable.append(Events.rows(LongStream.range(first, first + 100).toArray()));
+        }
+        table.refresh();
+        table.updateSchema().renameColumn("name", "title").commit();
+        Table planned = connect(Map.of("scan-planning-mode", "server")).loadTable(name("events"));
+
+        assertThat(planned.newScan().planFiles())
+                .extracting(task -> task.file().location())
+                .hasSize(1100)
+                .doesNotHaveDuplicates();
+        assertThat(planned.newScan()
+                        .caseSensitive(false)
+                        .filter(Expressions.lessThan("ID", 7))
+                        .planFiles())
+                .hasSize(7);
+        assertThat(planned.newScan()
+                        .useSnapshot(2)
+                        .filter(Expressions.equal("name", "event 150"))
+                        .planFiles())
+                .hasSize(1);
+    }
+
+    @Test
+    void viewsAreCreatedReplacedAndKeptApartFromTables() {
+        View view = catalog.buildView(name("recent"))
+                .withSchema(Events.SCHEMA)
+                .withDefaultNamespace(Events.NAMESPACE)
+                .withQuery("spark", "select 1")
+                .create();
+        view.replaceVersion()
+                .withSchema(Events.SCHEMA)
+                .withDefaultNamespace(Events.NAMESPACE)
+                .withQuery("spark", "select 2")
+                .commit();
+        view.updateProperties().set("comment", "two").commit();
+
+        View loaded = catalog.loadView(name("recent"));
+        assertThat(loaded.sqlFor("spark").sql()).isEqualTo("select 2");
+        assertThat(loaded.history()).hasSize(2);
+        assertThat(loaded.properties()).containsEntry("comment", "two");
+        assertThat(catalog.listTables(Events.NAMESPACE)).isEmpty();
+        assertThatThrownBy(() -> catalog.createTable(name("recent"), Events.SCHEMA))
+                .isInstanceOf(AlreadyExistsException.class);
+    }
+
+    @Test
+    void anUnchangedTableIsNotSentAgain() throws Exception {
+        var table = Events.create(tenant, "events");
+        String tag = load("none").headers().firstValue("ETag").orElseThrow();
+        assertThat(load(tag).statusCode()).isEqualTo(304);
+
+        table.append(Events.rows(1));
+        assertThat(load(tag).body()).contains("\"current-snapshot-id\":1,");
+    }
+
+    @Test
+    void whatIsUnsupportedIsRefusedByName() throws Exception {
+        assertThatThrownBy(() -> catalog.buildTable(name("t"), Events.SCHEMA)
+                        .withLocation("s3://mine/t")
+                        .create())
+                .hasMessageContaining("chosen location");
+        assertThatThrownBy(() -> catalog.buildTable(name("t"), Events.SCHEMA)
+                        .withProperty("format-version", "1")
+                        .create())
+                .hasMessageContaining("format version 1");
+        assertThatThrownBy(() -> catalog.registerTable(name("t"), "s3://mine/t.metadata.json"))
+                .hasMessageContaining("does not support endpoint");
+        assertThat(post("transactions/commit", "{}").body()).contains("several tables are not supported");
+        assertThat(catalog.listTables(Events.NAMESPACE)).isEmpty();
+    }
+
+    @Test
+    void anotherTenantsStagedTableCannotBeClaimed() throws Exception {
+        Transaction theirs = StockClient.connect(CLUSTER.nodes().getFirst().url(), CLUSTER.newTenant(), Map.of())
+                .buildTable(name("events"), Events.SCHEMA)
+                .createTransaction();
+        String claim = """
+                {"requirements": [{"type": "assert-create"}], "updates": [{"action": "assign-uuid", "uuid": "%s"}]}""".formatted(theirs.table().uuid());
+
+        assertThat(post("namespaces/app/tables/events", claim).statusCode()).isEqualTo(400);
+        assertThat(catalog.tableExists(name("events"))).isFalse();
+        theirs.commitTransaction();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{}",
+                "{\"updates\": 1}",
+                "{\"requirements\": [{\"type\": \"assert-view-uuid\", \"uuid\": \"x\"}], \"updates\": []}",
+                "{\"updates\": [{\"action\": \"frobnicate\"}]}",
+                "{\"updates\": [{\"action\": \"add-snapshot\", \"snapshot\": {}}]}",
+                "{\"updates\": [{\"action\": \"set-current-schema\", \"schema-id\": 9}]}",
+                "{\"updates\": [{\"action\": \"set-default-spec\", \"spec-id\": 9}]}",
+                "{\"updates\": [{\"action\": \"set-default-sort-order\", \"sort-order-id\": 9}]}",
+                "{\"updates\": [{\"action\": \"set-properties\", \"updates\": {\"a\": null}}]}",
+                "{\"updates\": [{\"action\": \"set-properties\", \"updates\": {\"history.expire.max-snapshots-to-keep\": \"x\"}}]}",
+                "{\"updates\": [{\"action\": \"set-snapshot-ref\", \"ref-name\": \"t\", \"type\": \"tag\", \"snapshot-id\": 4}]}"
+            })
+    void aBadCommitGets400AndChangesNothing(String body) throws Exception {
+        Events.create(tenant, "events");
+        String before = location();
+
+        HttpResponse<String> reply = post("namespaces/app/tables/events", body);
+
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(400);
+        assertThat(location()).isEqualTo(before);
+    }
+
+    private String location() {
+        return ((BaseTable) catalog.loadTable(name("events")))
+                .operations()
+                .current()
+                .metadataFileLocation();
+    }
+
+    private RESTCatalog connect(Map<String, String> extra) {
+        return StockClient.connect(CLUSTER.nodes().getFirst().url(), credentials, extra);
+    }
+
+    private HttpResponse<String> load(String tag) throws Exception {
+        return RawHttp.send(
+                "GET",
+                url("namespaces/app/tables/events"),
+                Map.of("Authorization", List.of("Bearer " + tenant.token()), "If-None-Match", List.of(tag)),
+                "");
+    }
+
+    private HttpResponse<String> post(String path, String body) throws Exception {
+        return RawHttp.send("POST", url(path), tenant.token(), body);
+    }
+
+    private URI url(String path) {
+        return CLUSTER.nodes().getFirst().url().resolve("/v1/" + tenant.name() + "/" + path);
+    }
+}
