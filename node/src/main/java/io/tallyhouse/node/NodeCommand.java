@@ -57,8 +57,12 @@ final class NodeCommand implements Subcommand {
             node.start(vouch);
             Thread.sleep(Long.MAX_VALUE);
         } catch (InterruptedException told) {
-            log.info("Stopped");
-            exitCode = 0;
+            if (told.getSuppressed().length > 0) {
+                log.error("Stopped, but not cleanly", told);
+            } else {
+                log.info("Stopped");
+                exitCode = 0;
+            }
         } finally {
             finished.countDown();
         }

@@ -32,7 +32,9 @@ final class NodeProcesses {
     /** No process has it, whereas {@code kill} would take 0 or -1 to mean many. */
     private static final long NO_PID = Integer.MAX_VALUE;
 
-    private static final long MIN_HEAP_MB = 512;
+    /** The default limits on requests in progress and on caches add up to nearly this. */
+    private static final long MIN_HEAP_MB = 2048;
+
     private static final long MAX_HEAP_MB = 8192;
 
     private final Layout layout;
