@@ -51,6 +51,13 @@
           <systemPropertyVariables>
             <logback.configurationFile>logback-replication.xml</logback.configurationFile>
           </systemPropertyVariables>
+          <!-- Most of their time is spent waiting out timeouts. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.mode.classes.default = concurrent
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <!-- Other modules' tests use this module's in-memory implementations and contract suites. -->

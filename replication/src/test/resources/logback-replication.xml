@@ -4,7 +4,7 @@
       <pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0} %msg%n</pattern>
     </encoder>
   </appender>
-  <logger name="io.microraft" level="${raft.log.level:-ERROR}"/>
+  <logger name="io.microraft" level="ERROR"/>
   <root level="${log.level:-OFF}">
     <appender-ref ref="console"/>
   </root>

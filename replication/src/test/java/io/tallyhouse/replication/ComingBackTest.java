@@ -122,6 +122,22 @@ class ComingBackTest {
     }
 
     @Test
+    void aGroupIsNotHealthyWhileANodeThatJustAnsweredIsBackWithoutItsDisk() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of("replication.copy-bytes-per-second", "1"));
+        cluster.node("c").stop();
+        cluster.node("c").wipe();
+        cluster.start("c");
+
+        assertThat(cluster.node("a")
+                        .replicas()
+                        .status(TestCluster.GROUP)
+                        .join()
+                        .orElseThrow()
+                        .healthy())
+                .isFalse();
+    }
+
+    @Test
     void twoEmptyDisksDoNotFoundTheGroupAgain() throws IOException {
         cluster = TestCluster.ofThree(directory, Map.of());
         cluster.fill("a", 5);

@@ -80,7 +80,7 @@ final class Load implements AutoCloseable {
     @Override
     public void close() {
         stopped = true;
-        clients.forEach(com.google.common.util.concurrent.Uninterruptibles::joinUninterruptibly);
+        TestCluster.eventually().until(() -> clients.stream().noneMatch(Thread::isAlive));
     }
 
     private void run(String node, String client) {

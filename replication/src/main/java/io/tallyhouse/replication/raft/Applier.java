@@ -41,9 +41,9 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
         this.halt = halt;
     }
 
-    /** MicroRaft would make an exception the reply, and carry on with the next entry. */
+    /** Returns the replies, or the error: if that were thrown, MicroRaft would log the commands and carry on. */
     @Override
-    public List<ByteString> runOperation(long index, Object operation) {
+    public Object runOperation(long index, Object operation) {
         try {
             RaftLog log = node.get().state().log();
             LogEntry entry = log.getLogEntry(index);
@@ -56,7 +56,7 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
             return replies;
         } catch (RuntimeException | Error problem) {
             halt.accept(problem);
-            throw problem;
+            return problem;
         }
     }
 

@@ -25,12 +25,14 @@ final class CatchUp {
 
     private final GroupContext context;
     private final Supplier<RaftNodeImpl> node;
+    private final Followers followers;
     private final Set<RaftEndpoint> readingFor = ConcurrentHashMap.newKeySet();
     private final AtomicLong unreadableThrough = new AtomicLong();
 
-    CatchUp(GroupContext context, Supplier<RaftNodeImpl> node) {
+    CatchUp(GroupContext context, Supplier<RaftNodeImpl> node, Followers followers) {
         this.context = context;
         this.node = node;
+        this.followers = followers;
     }
 
     /** Calls {@code send} at most once, on any thread. If it does not, MicroRaft soon asks again. */
@@ -52,7 +54,7 @@ final class CatchUp {
         Append.Builder append = Append.newBuilder()
                 .setPrevious(LogPoints.of(previousTerm, next - 1))
                 .setCommitIndex(state.commitIndex());
-        if (!Followers.answers(node.get(), follower) || (follower.matchIndex() == 0 && next > 1)) {
+        if (!followers.answers(peer) || (follower.matchIndex() == 0 && next > 1)) {
             send.accept(append);
         } else if (readingFor.add(peer)) {
             log.hold(Models.member(peer).getNode(), next - 1);

@@ -1,37 +1,95 @@
 package io.tallyhouse.replication.raft;
 
+import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.replication.wire.Member;
-import io.tallyhouse.transport.Transport;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What a leader knows of its followers. */
 final class Followers {
     private static final long NEARLY_CAUGHT_UP_ENTRIES = 128;
-    private static final long ANSWER_WITHIN_MS = 500L * Timers.SPEED;
+    private static final Duration LATELY = Duration.ofMillis(500);
+    private static final Duration POLL = Duration.ofMillis(2);
 
-    private Followers() {}
+    private final GroupContext context;
+    private final Supplier<RaftNodeImpl> node;
+    private final Map<RaftEndpoint, Long> answerNanos = new HashMap<>();
 
-    static boolean answers(RaftNodeImpl leader, FollowerState follower) {
-        return leader.getClock().millis() - follower.responseTimestamp() <= ANSWER_WITHIN_MS;
+    Followers(GroupContext context, Supplier<RaftNodeImpl> node) {
+        this.context = context;
+        this.node = node;
     }
 
-    /** The leader, and the members that answer it and lack little. */
-    static List<Member> caughtUp(RaftNodeImpl leader, Transport transport) {
-        RaftState state = leader.state();
-        List<Member> members = new ArrayList<>(List.of(Models.member(state.localEndpoint())));
-        for (RaftEndpoint endpoint : state.remoteMembers()) {
-            FollowerState follower = state.leaderState().getFollowerState(endpoint);
-            if (answers(leader, follower)
-                    && transport.isConnected(Models.member(endpoint).getNode())
-                    && follower.matchIndex() >= Math.max(1, state.commitIndex() - NEARLY_CAUGHT_UP_ENTRIES)) {
-                members.add(Models.member(endpoint));
-            }
+    void answered(RaftEndpoint follower) {
+        if (answerNanos.put(follower, context.platform().nanoTime()) == null) {
+            answerNanos.keySet().retainAll(node.get().state().members());
         }
-        return members;
+    }
+
+    boolean answers(RaftEndpoint follower) {
+        return answeredSince(follower, context.platform().nanoTime() - LATELY.toNanos());
+    }
+
+    /** The leader, and the members that answered it lately and lack little; empty on a follower. */
+    List<Member> caughtUp() {
+        return caughtUp(this::answers);
+    }
+
+    /** As {@link #caughtUp}, by answers from now on: a node that answered a moment ago may be back with no disk. */
+    CompletableFuture<List<Member>> rollCall() {
+        long startNanos = context.platform().nanoTime();
+        // A read makes MicroRaft write to every follower at once.
+        var _ = node.get().query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        CompletableFuture<List<Member>> result = new CompletableFuture<>();
+        awaitAnswers(startNanos, result);
+        return result;
+    }
+
+    private void awaitAnswers(long startNanos, CompletableFuture<List<Member>> result) {
+        Predicate<RaftEndpoint> answered = follower -> answeredSince(follower, startNanos);
+        if (context.platform().nanoTime() - startNanos > LATELY.toNanos()
+                || node.get().state().remoteMembers().stream()
+                        .filter(this::answers)
+                        .allMatch(answered)) {
+            result.complete(caughtUp(answered));
+        } else {
+            context.loop().schedule(() -> awaitAnswers(startNanos, result), POLL);
+        }
+    }
+
+    private List<Member> caughtUp(Predicate<RaftEndpoint> answered) {
+        RaftState state = node.get().state();
+        LeaderState leadership = state.leaderState();
+        if (leadership == null) {
+            return List.of();
+        }
+        long nearly = Math.max(1, state.commitIndex() - NEARLY_CAUGHT_UP_ENTRIES);
+        return Stream.concat(
+                        Stream.of(state.localEndpoint()),
+                        state.remoteMembers().stream()
+                                .filter(answered)
+                                .filter(follower ->
+                                        leadership.getFollowerState(follower).matchIndex() >= nearly))
+                .map(Models::member)
+                .toList();
+    }
+
+    private boolean answeredSince(RaftEndpoint follower, long sinceNanos) {
+        Long lastNanos = answerNanos.get(follower);
+        return lastNanos != null
+                && lastNanos - sinceNanos > 0
+                && context.transport().isConnected(Models.member(follower).getNode());
     }
 }

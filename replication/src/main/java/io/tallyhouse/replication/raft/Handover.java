@@ -7,6 +7,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.wire.Reply;
 import java.time.Duration;
@@ -16,15 +17,18 @@ import java.util.concurrent.CompletableFuture;
 /** Passes leadership on between two entries. Commands wait meanwhile, and are then sent to the new leader. */
 final class Handover {
     private static final Duration POLL = Duration.ofMillis(1);
-    private static final int MAX_POLLS = 300;
+    private static final Duration PATIENCE = Duration.ofMillis(700);
 
     private final GroupContext context;
     private final RaftNodeImpl node;
+    private final Followers followers;
     private boolean underWay;
+    private boolean invited;
 
-    Handover(GroupContext context, RaftNodeImpl node) {
+    Handover(GroupContext context, RaftNodeImpl node, Followers followers) {
         this.context = context;
         this.node = node;
+        this.followers = followers;
     }
 
     boolean isUnderWay() {
@@ -36,7 +40,7 @@ final class Handover {
         if (target.equals(context.transport().self())) {
             return completedFuture(Replies.DONE);
         }
-        Optional<RaftEndpoint> successor = Followers.caughtUp(node, context.transport()).stream()
+        Optional<RaftEndpoint> successor = followers.caughtUp().stream()
                 .filter(member -> member.getNode().equals(target))
                 .map(Models::endpoint)
                 .filter(node.getCommittedMembers()::isVotingMember)
@@ -45,27 +49,38 @@ final class Handover {
             return completedFuture(refusal(target));
         }
         underWay = true;
+        invited = false;
         CompletableFuture<Boolean> steppedDown = new CompletableFuture<>();
-        awaitSameLog(successor.get(), MAX_POLLS, steppedDown);
+        poll(successor.get(), context.platform().nanoTime(), steppedDown);
         return steppedDown.thenApply(done -> {
             underWay = false;
             return done ? Replies.redirect(target) : refusal(target);
         });
     }
 
-    private void awaitSameLog(RaftEndpoint successor, int pollsLeft, CompletableFuture<Boolean> steppedDown) {
+    private void poll(RaftEndpoint successor, long startNanos, CompletableFuture<Boolean> steppedDown) {
         RaftState state = node.state();
         LeaderState leadership = state.leaderState();
         FollowerState follower = leadership == null ? null : leadership.getFollowerStateOrNull(successor);
-        long last = state.log().lastLogOrSnapshotIndex();
-        if (follower == null || pollsLeft == 0) {
+        if (follower == null || context.platform().nanoTime() - startNanos > PATIENCE.toNanos()) {
             steppedDown.complete(leadership == null);
-        } else if (state.commitIndex() == last && follower.matchIndex() == last) {
-            var _ = node.transferLeadership(successor)
-                    .whenComplete((_, problem) -> steppedDown.complete(problem == null));
-        } else {
-            context.loop().schedule(() -> awaitSameLog(successor, pollsLeft - 1, steppedDown), POLL);
+            return;
         }
+        BaseLogEntry last = state.log().lastLogOrSnapshotEntry();
+        if (!invited && state.commitIndex() == last.getIndex() && follower.matchIndex() == last.getIndex()) {
+            invited = true;
+            node.send(
+                    successor,
+                    Models.FACTORY
+                            .createTriggerLeaderElectionRequestBuilder()
+                            .setGroupId(node.getGroupId())
+                            .setSender(state.localEndpoint())
+                            .setTerm(state.term())
+                            .setLastLogTerm(last.getTerm())
+                            .setLastLogIndex(last.getIndex())
+                            .build());
+        }
+        context.loop().schedule(() -> poll(successor, startNanos, steppedDown), POLL);
     }
 
     private Reply refusal(String target) {

@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
     private final GroupContext context;
     private final RaftNodeImpl node;
+    private final Followers followers;
 
-    Inbox(GroupContext context, RaftNodeImpl node) {
+    Inbox(GroupContext context, RaftNodeImpl node, Followers followers) {
         this.context = context;
         this.node = node;
+        this.followers = followers;
     }
 
     void receive(String fromNode, Envelope envelope) {
@@ -32,6 +34,9 @@ final class Inbox {
                 .setNode(fromNode)
                 .setIncarnation(envelope.getFromIncarnation())
                 .build());
+        if (envelope.hasAppendedThrough() || envelope.hasMismatch()) {
+            followers.answered(sender);
+        }
         RaftMessage message = decode(sender, envelope);
         if (message != null) {
             node.handle(message);

@@ -9,9 +9,11 @@ import io.microraft.impl.RaftNodeImpl;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class LeaderDesk {
     private final GroupContext context;
     private final RaftNodeImpl node;
     private final RowStore rows;
+    private final Followers followers;
     private final Supplier<Standing> standing;
     private final Proposals proposals;
     private final Queries queries;
@@ -32,16 +35,18 @@ final class LeaderDesk {
             GroupContext context,
             RaftNodeImpl node,
             RowStore rows,
+            Followers followers,
             Supplier<Standing> standing,
             Consumer<Throwable> halt) {
         this.context = context;
         this.node = node;
         this.rows = rows;
+        this.followers = followers;
         this.standing = standing;
         LeaderClock clock = new LeaderClock(context, node.state(), rows);
         this.proposals = new Proposals(context, node, rows, clock);
         this.queries = new Queries(context, node, rows, clock, halt);
-        this.handover = new Handover(context, node);
+        this.handover = new Handover(context, node, followers);
     }
 
     boolean leads() {
@@ -52,8 +57,7 @@ final class LeaderDesk {
         return switch (request.getBodyCase()) {
             case COMMAND -> enqueue(proposals.queue(), request.getCommand());
             case QUERY -> enqueue(queries.queue(), request.getQuery());
-            case STANDING ->
-                onLoop(() -> completedFuture(Replies.result(standing.get().toByteString())));
+            case STANDING -> onLoop(() -> followers.rollCall().thenApply(this::report));
             case CHANGE -> onLoop(() -> change(request.getChange()));
             case HAND_OVER_TO ->
                 onLoop(() -> handover.begin(request.getHandOverTo()).whenComplete((_, _) -> wake()));
@@ -103,6 +107,16 @@ final class LeaderDesk {
     private CompletableFuture<Reply> onLoop(Supplier<CompletableFuture<Reply>> task) {
         return completedFuture(task)
                 .thenComposeAsync(_ -> leads() ? task.get() : completedFuture(Replies.NOT_LEADER), context.loop());
+    }
+
+    private Reply report(List<Member> caughtUp) {
+        return leads()
+                ? Replies.result(standing.get().toBuilder()
+                        .clearCaughtUp()
+                        .addAllCaughtUp(caughtUp)
+                        .build()
+                        .toByteString())
+                : Replies.NOT_LEADER;
     }
 
     private CompletableFuture<Reply> change(MemberChange change) {

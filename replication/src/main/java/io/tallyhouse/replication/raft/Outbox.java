@@ -39,11 +39,11 @@ final class Outbox implements io.microraft.transport.Transport {
     private final CatchUp catchUp;
     private final Map<RaftEndpoint, Long> lastAppendNanos = new HashMap<>();
 
-    Outbox(GroupContext context, Supplier<RaftNodeImpl> node, BooleanSupplier mayCampaign) {
+    Outbox(GroupContext context, Supplier<RaftNodeImpl> node, CatchUp catchUp, BooleanSupplier mayCampaign) {
         this.context = context;
         this.node = node;
         this.mayCampaign = mayCampaign;
-        this.catchUp = new CatchUp(context, node);
+        this.catchUp = catchUp;
     }
 
     @Override

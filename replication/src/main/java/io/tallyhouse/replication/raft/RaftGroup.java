@@ -37,6 +37,7 @@ public final class RaftGroup {
     private final long startNanos;
     private final Timers timers;
     private final RaftNodeImpl node;
+    private final Followers followers;
     private final Inbox inbox;
     private final LeaderDesk desk;
     private final Consumer<Throwable> onHalt;
@@ -53,6 +54,7 @@ public final class RaftGroup {
         this.onHalt = onHalt;
         this.startNanos = context.platform().nanoTime();
         this.timers = new Timers(context, this::node);
+        this.followers = new Followers(context, this::node);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(context.group())
                 .setRestoredState(restoredState(context, rows.applied(), tail))
@@ -61,12 +63,13 @@ public final class RaftGroup {
                 .setClock(timers.clock())
                 .setRandom(new Random(context.platform().randomLong()))
                 .setStore(new LogStore(context, this::node))
-                .setTransport(new Outbox(context, this::node, this::mayCampaign))
+                .setTransport(
+                        new Outbox(context, this::node, new CatchUp(context, this::node, followers), this::mayCampaign))
                 .setStateMachine(new Applier(context.machine(), rows, this::node, this::wake, this::halt))
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
-        this.inbox = new Inbox(context, node);
-        this.desk = new LeaderDesk(context, node, rows, this::standing, this::halt);
+        this.inbox = new Inbox(context, node, followers);
+        this.desk = new LeaderDesk(context, node, rows, followers, this::standing, this::halt);
     }
 
     public void start() {
@@ -105,7 +108,7 @@ public final class RaftGroup {
                 .setEffective(Models.members(state.effectiveGroupMembers()))
                 .setCommitIndex(state.commitIndex())
                 .setLeads(leads())
-                .addAllCaughtUp(leads() ? Followers.caughtUp(node, context.transport()) : List.of())
+                .addAllCaughtUp(followers.caughtUp())
                 .build();
     }
 
