@@ -2,6 +2,8 @@ package io.tallyhouse.catalog.table.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -51,17 +53,11 @@ final class Key {
     }
 
     Key addInt(int value) {
-        reserve(Integer.BYTES);
-        ByteBuffer.wrap(bytes).putInt(length, value);
-        length += Integer.BYTES;
-        return this;
+        return add(Ints.toByteArray(value));
     }
 
     Key addLong(long value) {
-        reserve(Long.BYTES);
-        ByteBuffer.wrap(bytes).putLong(length, value);
-        length += Long.BYTES;
-        return this;
+        return add(Longs.toByteArray(value));
     }
 
     Key add(byte[] more) {
