@@ -1,5 +1,9 @@
 package io.tallyhouse.client;
 
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.client.http.Resend;
+import java.util.function.LongSupplier;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -22,6 +26,7 @@ public final class Commit {
     private final List<ContentFile<?>> added;
     private final ObjectNode fields;
     private final UUID key;
+    private volatile boolean inDoubt;
 
     private Commit(List<? extends ContentFile<?>> added, ObjectNode fields, UUID key) {
         this.added = List.copyOf(added);
@@ -67,7 +72,7 @@ public final class Commit {
         return with("summary", summary);
     }
 
-    /** For a writer that saves its keys, to resend after a crash of its own. Call it last. */
+    /** For a writer that saves its keys, to resend after a crash of its own. Call it last. A refusal then speaks only of this object's sends. */
     public Commit withKey(UUID savedKey) {
         return new Commit(added, fields, savedKey);
     }
@@ -76,8 +81,19 @@ public final class Commit {
         return key;
     }
 
-    /** The body of the request. */
-    public ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs) {
+    /** An unknown outcome stays unknown, from call to call, until an answer settles it. */
+    long send(LongSupplier call) {
+        try {
+            long snapshotId = call.getAsLong();
+            inDoubt = false;
+            return snapshotId;
+        } catch (RequestException failed) {
+            inDoubt = failed.failure() == Failure.UNKNOWN || (inDoubt && !Resend.WITH_KEY.isSettledBy(failed.failure()));
+            throw inDoubt ? Failure.UNKNOWN.because(failed.getMessage() + "; resend with the key " + key, failed) : failed;
+        }
+    }
+
+    ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs) {
         ObjectNode json = fields.deepCopy().put("table-uuid", table.toString());
         ArrayNode files = json.putArray("add-files");
         added.forEach(

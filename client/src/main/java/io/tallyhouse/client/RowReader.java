@@ -1,5 +1,7 @@
 package io.tallyhouse.client;
 
+import java.util.function.Predicate;
+import org.apache.iceberg.expressions.ResidualEvaluator;
 import com.google.common.collect.FluentIterable;
 import io.tallyhouse.client.storage.Storage;
 import java.util.HashMap;
@@ -45,11 +47,11 @@ record RowReader(FileListing listing, Expression filter, Storage storage) {
                         data.file().format(), Record.class, open(data.file()))
                 .project(required)
                 .idToConstant(identityValues(data))
-                .filter(filter)
+                .filter(ResidualEvaluator.of(data.spec(), filter, true).residualFor(data.file().partition()))
                 .build();
-        Evaluator matches = new Evaluator(required.asStruct(), filter);
+        Predicate<StructLike> matches = RowFilter.of(required, filter);
         CloseableIterable<Record> rows =
-                CloseableIterable.filter(deletes.filter(stored), row -> matches.eval(deletes.asStructLike(row)));
+                CloseableIterable.filter(deletes.filter(stored), row -> matches.test(deletes.asStructLike(row)));
         return required.sameSchema(schema) ? rows : CloseableIterable.transform(rows, this::withoutPosition);
     }
 

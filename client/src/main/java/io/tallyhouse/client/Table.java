@@ -141,14 +141,7 @@ public final class Table {
 
     /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
     public long commit(Commit commit) {
-        JsonNode body = commit.toJson(uuid(), this::spec);
-        try {
-            return snapshotId(rest.send("POST", route.to("commits"), body, Resend.WITH_KEY, commit.key()));
-        } catch (RequestException failed) {
-            throw failed.failure() == Failure.UNKNOWN
-                    ? Failure.UNKNOWN.because(failed.getMessage() + " (request key " + commit.key() + ")", failed)
-                    : failed;
-        }
+        return commit.send(() -> snapshotId(rest.send("POST", route.to("commits"), commit.toJson(uuid(), this::spec), Resend.WITH_KEY, commit.key())));
     }
 
     /** Makes a new snapshot with the files of a retained or tagged one, and returns its id. */

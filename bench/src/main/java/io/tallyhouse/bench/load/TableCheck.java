@@ -1,5 +1,9 @@
 package io.tallyhouse.bench.load;
 
+import io.tallyhouse.client.storage.Storage;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.formats.FormatModelRegistry;
+import org.apache.iceberg.io.InputFile;
 import com.google.common.collect.Streams;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.client.FileListing;
@@ -71,18 +75,31 @@ record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, 
                 .flatMapToLong(file -> EventFile.ids(file.serial(), file.rows()));
     }
 
-    /** A file of ours tells its rows by its name. Once compaction has been at work, the rows themselves are read. */
+    /** A file of ours tells its rows by its name. One that compaction wrote is read, which needs a pin. */
     private LongStream foundIds(List<DataFile> files) {
         if (files.stream().allMatch(file -> EventFile.serialOf(file.location()).isPresent())) {
-            return files.stream()
-                    .flatMapToLong(file ->
-                            EventFile.ids(EventFile.serialOf(file.location()).orElseThrow(), file.recordCount()));
+            return idsIn(files, table.storage());
         }
-        try (Pin pin = table.pin();
-                CloseableIterable<Record> rows = pin.rows(kept())) {
-            return Arrays.stream(Streams.stream(rows)
-                    .mapToLong(row -> (Long) row.getField(EventFile.ID_COLUMN))
-                    .toArray());
+        try (Pin pin = table.pin()) {
+            return idsIn(pin.files(kept()).dataFiles(), pin.storage());
+        }
+    }
+
+    private LongStream idsIn(List<DataFile> files, Storage storage) {
+        LongStream.Builder ids = LongStream.builder();
+        for (DataFile file : files) {
+            EventFile.serialOf(file.location()).ifPresentOrElse(
+                    serial -> EventFile.ids(serial, file.recordCount()).forEach(ids),
+                    () -> readIds(storage.open(file.location(), file.fileSizeInBytes()), ids));
+        }
+        return ids.build();
+    }
+
+    private void readIds(InputFile file, LongStream.Builder ids) {
+        try (CloseableIterable<Record> rows = FormatModelRegistry.<Record, Object>readBuilder(FileFormat.PARQUET, Record.class, file)
+                .project(table.schema().select(EventFile.ID_COLUMN))
+                .build()) {
+            rows.forEach(row -> ids.add(row.get(0, Long.class)));
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         }

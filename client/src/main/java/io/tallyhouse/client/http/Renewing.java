@@ -1,18 +1,14 @@
 package io.tallyhouse.client.http;
 
-import io.tallyhouse.model.RequestException;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import io.tallyhouse.model.Futures;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
 
 /** A token or key that expires. Past half its life it is replaced in the background, so callers seldom wait for it. */
 public final class Renewing<T> {
-    private static final Logger LOG = LoggerFactory.getLogger(Renewing.class);
-
     private record Held<T>(T value, long askedAtNanos, long lifeNanos) {
         boolean isPast(double shareOfLife) {
             return System.nanoTime() - askedAtNanos > shareOfLife * lifeNanos;
@@ -21,8 +17,8 @@ public final class Renewing<T> {
 
     private final Supplier<T> source;
     private final Function<T, Duration> life;
-    private final AtomicBoolean renewing = new AtomicBoolean();
     private volatile @Nullable Held<T> held;
+    private @Nullable CompletableFuture<T> renewal;
 
     public Renewing(Supplier<T> source, Function<T, Duration> life) {
         this.source = source;
@@ -31,16 +27,16 @@ public final class Renewing<T> {
 
     public Renewing(T first, Supplier<T> source, Function<T, Duration> life) {
         this(source, life);
-        this.held = new Held<>(first, System.nanoTime(), life.apply(first).toNanos());
+        hold(first, System.nanoTime());
     }
 
     public T get() {
         Held<T> current = held;
         if (current == null || current.isPast(0.9)) {
-            return replace(current).value();
+            return Futures.await(renewal().copy());
         }
-        if (current.isPast(0.5) && renewing.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> renewEarly(current));
+        if (current.isPast(0.5)) {
+            var _ = renewal();
         }
         return current.value();
     }
@@ -53,24 +49,17 @@ public final class Renewing<T> {
         }
     }
 
-    private void renewEarly(Held<T> old) {
-        try {
-            replace(old);
-        } catch (RequestException failed) {
-            LOG.debug("An early renewal failed; the next use tries again", failed);
-        } finally {
-            renewing.set(false);
+    /** Callers share one, so that in an outage they fail together and do not queue. */
+    private synchronized CompletableFuture<T> renewal() {
+        if (renewal == null || renewal.isDone()) {
+            long askedAtNanos = System.nanoTime();
+            renewal = CompletableFuture.supplyAsync(() -> hold(source.get(), askedAtNanos), Thread::startVirtualThread);
         }
+        return renewal;
     }
 
-    private synchronized Held<T> replace(@Nullable Held<T> old) {
-        Held<T> current = held;
-        if (current == null || current.equals(old)) {
-            long askedAtNanos = System.nanoTime();
-            T value = source.get();
-            current = new Held<>(value, askedAtNanos, life.apply(value).toNanos());
-            held = current;
-        }
-        return current;
+    private T hold(T value, long askedAtNanos) {
+        held = new Held<>(value, askedAtNanos, life.apply(value).toNanos());
+        return value;
     }
 }

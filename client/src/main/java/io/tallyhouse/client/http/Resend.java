@@ -12,7 +12,7 @@ public enum Resend {
     NEVER;
 
     /** Whether this refusal also shows that no earlier attempt was applied. */
-    boolean isSettledBy(Failure refusal) {
+    public boolean isSettledBy(Failure refusal) {
         return switch (this) {
             case FREELY -> true;
             // The server says these only after looking for the key. It may say the others without, or once it has

@@ -1,5 +1,8 @@
 package io.tallyhouse.client.storage;
 
+import java.util.Arrays;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -35,6 +38,8 @@ import org.apache.iceberg.io.SeekableInputStream;
  */
 public final class Storage {
     private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)");
+    /** Parquet's reader seeks to the end, to the footer and back, which would be three requests. */
+    private static final int FETCHED_WHOLE_BYTES = 1 << 20;
 
     private final Nodes nodes;
     private final Renewing<StorageKeys> keys;
@@ -66,7 +71,11 @@ public final class Storage {
 
     /** Reads in ranges, each from any node, so it outlives the node that it began on. */
     public InputFile open(String location, long sizeBytes) {
-        return new RemoteFile(this, location, sizeBytes);
+        if (sizeBytes > FETCHED_WHOLE_BYTES) {
+            return new RemoteFile(location, sizeBytes, (offset, length) -> read(location, offset, length));
+        }
+        Supplier<byte[]> whole = Suppliers.memoize(() -> read(location, 0, (int) sizeBytes));
+        return new RemoteFile(location, sizeBytes, (offset, length) -> Arrays.copyOfRange(whole.get(), (int) offset, Math.min((int) offset + length, whole.get().length)));
     }
 
     /** With it, the store refuses content that was damaged on its way. */
@@ -120,11 +129,10 @@ public final class Storage {
         return failure.because(location + ": " + (message.find() ? message.group(1) : "status " + reply.statusCode()));
     }
 
-    private record RemoteFile(Storage storage, String location, long getLength) implements InputFile {
+    private record RemoteFile(String location, long getLength, RangedInputStream.Ranges ranges) implements InputFile {
         @Override
         public SeekableInputStream newStream() {
-            return new RangedInputStream(
-                    location, getLength, (offset, length) -> storage.read(location, offset, length));
+            return new RangedInputStream(location, getLength, ranges);
         }
 
         @Override

@@ -13,12 +13,12 @@ import picocli.CommandLine.Mixin;
         footer = "  tallyhouse check --dir /tmp/warehouse")
 public final class CheckCommand extends ClientCommand {
     @Mixin
-    ClusterOptions cluster;
+    Connection connection;
 
     @Override
     public Integer call() throws IOException {
-        try (Tallyhouse house = cluster.connect()) {
-            CheckTotals totals = house.admin(cluster.adminToken()).check(this::print);
+        try (Tallyhouse house = connection.open()) {
+            CheckTotals totals = house.admin(connection.cluster.adminToken()).check(this::print);
             print(totals);
             return totals.problemCount() == 0 ? 0 : ExitCodes.FAILED;
         }

@@ -13,12 +13,12 @@ import picocli.CommandLine.Mixin;
         footer = "  tallyhouse cluster --dir /tmp/warehouse")
 public final class ClusterCommand extends ClientCommand {
     @Mixin
-    ClusterOptions cluster;
+    Connection connection;
 
     @Override
     public Integer call() throws IOException {
-        try (Tallyhouse house = cluster.connect()) {
-            ClusterStatus status = house.admin(cluster.adminToken()).cluster();
+        try (Tallyhouse house = connection.open()) {
+            ClusterStatus status = house.admin(connection.cluster.adminToken()).cluster();
             print(status);
             return status.allHealthy() ? 0 : ExitCodes.FAILED;
         }

@@ -45,12 +45,6 @@ public final class ClusterOptions {
     @Nullable
     Path adminTokenFile;
 
-    @Option(
-            names = "--timeout",
-            scope = ScopeType.INHERIT,
-            paramLabel = "SECONDS",
-            description = "How long each request keeps trying (default: 30).")
-    long timeoutSeconds = Timeouts.DEFAULT.total().toSeconds();
 
     /** Whether the arguments themselves name a cluster. */
     public boolean isGiven() {
@@ -87,17 +81,6 @@ public final class ClusterOptions {
         return variable("ADMIN_TOKEN")
                 .orElseThrow(() -> Failure.INVALID.because(
                         "give the admin token with --admin-token-file or TALLYHOUSE_ADMIN_TOKEN"));
-    }
-
-    Tallyhouse connect() throws IOException {
-        return Tallyhouse.connect(
-                urls(), new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)));
-    }
-
-    void asAdmin(Action<Admin> action) throws IOException, InterruptedException {
-        try (Tallyhouse house = connect()) {
-            action.run(house.admin(adminToken()));
-        }
     }
 
     /** The environment counts only when the arguments name no cluster, so one's secrets never go to another. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.node.client;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -101,9 +102,12 @@ final class RowJson {
         if (json.isIntegralNumber() && (type instanceof Types.DoubleType || type instanceof Types.FloatType)) {
             strict = new DoubleNode(json.doubleValue());
         } else if (json.isTextual() && type.equals(Types.TimestampType.withZone())) {
-            strict = new TextNode(
-                    OffsetDateTime.parse(json.textValue()).toInstant().toString());
+            Instant time = OffsetDateTime.parse(json.textValue()).toInstant();
+            Preconditions.checkArgument(time.getNano() % 1000 == 0, "%s is finer than a microsecond", json);
+            strict = new TextNode(time.toString());
         }
-        return GenericDataUtil.internalToGeneric(type, SingleValueParser.fromJson(type, strict));
+        Object value = SingleValueParser.fromJson(type, strict);
+        Preconditions.checkArgument(!(value instanceof Number number) || Double.isFinite(number.doubleValue()), "the number is too large for a %s", type);
+        return GenericDataUtil.internalToGeneric(type, value);
     }
 }

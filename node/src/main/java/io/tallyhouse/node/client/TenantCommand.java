@@ -25,21 +25,21 @@ public final class TenantCommand extends ClientCommand {
     private static final Duration POLL = Duration.ofMillis(500);
 
     @Mixin
-    ClusterOptions cluster;
+    Connection connection;
 
     @Command(description = "Create a tenant and print its secret, this once. With --dir, also save it there.")
     void create(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
-        cluster.asAdmin(admin -> handOver(admin.createTenant(name)));
+        connection.asAdmin(admin -> handOver(admin.createTenant(name)));
     }
 
     @Command(description = "List the tenants.")
     void list() throws IOException, InterruptedException {
-        cluster.asAdmin(admin -> admin.tenants().forEach(this::print));
+        connection.asAdmin(admin -> admin.tenants().forEach(this::print));
     }
 
     @Command(name = "new-secret", description = "Replace a tenant's secret.")
     void newSecret(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
-        cluster.asAdmin(admin -> handOver(admin.replaceSecret(name)));
+        connection.asAdmin(admin -> handOver(admin.replaceSecret(name)));
     }
 
     @Command(
@@ -51,7 +51,7 @@ public final class TenantCommand extends ClientCommand {
             @Option(names = "--min-snapshots", paramLabel = "N") @Nullable Long minSnapshots,
             @Option(names = "--max-snapshots", paramLabel = "N") @Nullable Long maxSnapshots)
             throws IOException, InterruptedException {
-        cluster.asAdmin(admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
+        connection.asAdmin(admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
     }
 
     @Command(description = "Delete a tenant with all its tables and files, for good.")
@@ -59,7 +59,7 @@ public final class TenantCommand extends ClientCommand {
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--wait", description = "Return only when nothing of it is left.") boolean wait)
             throws IOException, InterruptedException {
-        cluster.asAdmin(admin -> {
+        connection.asAdmin(admin -> {
             admin.deleteTenant(name);
             while (wait && admin.tenant(name).isPresent()) {
                 Thread.sleep(POLL);
@@ -68,7 +68,7 @@ public final class TenantCommand extends ClientCommand {
     }
 
     private void handOver(TenantCredentials credentials) throws IOException {
-        Optional<Path> directory = cluster.directory();
+        Optional<Path> directory = connection.cluster.directory();
         try {
             print(credentials);
         } finally {

@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
 /** Which tenant a command acts as. */
 final class TenantOptions {
     @Mixin
-    ClusterOptions cluster = new ClusterOptions();
+    Connection connection = new Connection();
 
     @Option(
             names = "--tenant",
@@ -39,7 +39,7 @@ final class TenantOptions {
     Path credentialsFile;
 
     void asTenant(Action<Tenant> action) throws IOException, InterruptedException {
-        try (Tallyhouse house = cluster.connect()) {
+        try (Tallyhouse house = connection.open()) {
             action.run(house.tenant(credentials()));
         }
     }
@@ -61,7 +61,7 @@ final class TenantOptions {
         if (id.isPresent() && secret.isPresent()) {
             return new TenantCredentials(name, id.get(), secret.get());
         }
-        return SavedCredentials.read(cluster.directory()
+        return SavedCredentials.read(connection.cluster.directory()
                 .map(directory -> SavedCredentials.file(directory, name))
                 .filter(Files::exists)
                 .orElseThrow(() -> Failure.INVALID.because("no secret is saved for the tenant " + name

@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.client;
 
+import java.util.stream.Stream;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +88,27 @@ class JavaClientIT {
         assertFails(Failure.INVALID, () -> table.files(Expressions.equal("gone", 1)));
         assertFails(
                 Failure.INVALID, () -> table.updateSchema(update -> update.updateColumn("id", Types.StringType.get())));
+    }
+
+    @Test
+    void nullsAndNaNsMatchNoRangeWhicheverFileTheyAreIn() throws IOException {
+        Table table = tenant.createTable(name("t"), new Schema(optional(1, "x", Types.DoubleType.get())));
+        table.append(Stream.of(1.0, 9.0, null, Double.NaN).map(x -> GenericRecord.create(table.schema()).copy("x", x)).toList());
+
+        assertThat(column(table, Expressions.lessThan("x", 5.0), "x")).containsExactly(1.0);
+        assertThat(column(table, Expressions.not(Expressions.lessThan("x", 5.0)), "x")).containsExactly(9.0);
+        assertThat(column(table, Expressions.isNull("x"), "x")).singleElement().isNull();
+    }
+
+    @Test
+    void filesStayReadableWhenTheColumnThatPartitionedThemIsDropped() {
+        Table table = tenant.createTable(name("t"), Events.SCHEMA, PartitionSpec.builderFor(Events.SCHEMA).identity("name").build(), UNCOMPACTED);
+        table.append(Events.rows(1, 2));
+
+        table.updateSpec(update -> update.removeField("name"));
+        table.updateSchema(update -> update.deleteColumn("name"));
+
+        assertThat(Events.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test
