@@ -1,17 +1,17 @@
 package io.tallyhouse.client;
 
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
-import io.tallyhouse.client.http.Resend;
-import java.util.function.LongSupplier;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataOperations;
@@ -88,12 +88,16 @@ public final class Commit {
             inDoubt = false;
             return snapshotId;
         } catch (RequestException failed) {
-            inDoubt = failed.failure() == Failure.UNKNOWN || (inDoubt && !Resend.WITH_KEY.isSettledBy(failed.failure()));
-            throw inDoubt ? Failure.UNKNOWN.because(failed.getMessage() + "; resend with the key " + key, failed) : failed;
+            inDoubt =
+                    failed.failure() == Failure.UNKNOWN || (inDoubt && !Resend.WITH_KEY.isSettledBy(failed.failure()));
+            throw inDoubt
+                    ? Failure.UNKNOWN.because(failed.getMessage() + "; resend with the key " + key, failed)
+                    : failed;
         }
     }
 
-    ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs) {
+    /** The body of the request. */
+    public ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs) {
         ObjectNode json = fields.deepCopy().put("table-uuid", table.toString());
         ArrayNode files = json.putArray("add-files");
         added.forEach(

@@ -1,13 +1,13 @@
 package io.tallyhouse.client;
 
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
 import java.util.function.Predicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.BoundPredicate;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionVisitors;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.NaNUtil;
 
 /**
@@ -18,7 +18,8 @@ final class RowFilter extends ExpressionVisitors.ExpressionVisitor<Predicate<Str
     private RowFilter() {}
 
     static Predicate<StructLike> of(Schema schema, Expression filter) {
-        return ExpressionVisitors.visit(Binder.bind(schema.asStruct(), Expressions.rewriteNot(filter), true), new RowFilter());
+        return ExpressionVisitors.visit(
+                Binder.bind(schema.asStruct(), Expressions.rewriteNot(filter), true), new RowFilter());
     }
 
     @Override

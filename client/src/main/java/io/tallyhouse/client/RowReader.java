@@ -1,13 +1,12 @@
 package io.tallyhouse.client;
 
-import java.util.function.Predicate;
-import org.apache.iceberg.expressions.ResidualEvaluator;
 import com.google.common.collect.FluentIterable;
 import io.tallyhouse.client.storage.Storage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
@@ -19,8 +18,8 @@ import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IdentityPartitionConverters;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
-import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ResidualEvaluator;
 import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.InputFile;
@@ -47,7 +46,8 @@ record RowReader(FileListing listing, Expression filter, Storage storage) {
                         data.file().format(), Record.class, open(data.file()))
                 .project(required)
                 .idToConstant(identityValues(data))
-                .filter(ResidualEvaluator.of(data.spec(), filter, true).residualFor(data.file().partition()))
+                .filter(ResidualEvaluator.of(data.spec(), filter, true)
+                        .residualFor(data.file().partition()))
                 .build();
         Predicate<StructLike> matches = RowFilter.of(required, filter);
         CloseableIterable<Record> rows =

@@ -9,7 +9,6 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -141,7 +140,8 @@ public final class Table {
 
     /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
     public long commit(Commit commit) {
-        return commit.send(() -> snapshotId(rest.send("POST", route.to("commits"), commit.toJson(uuid(), this::spec), Resend.WITH_KEY, commit.key())));
+        return commit.send(() -> snapshotId(rest.send(
+                "POST", route.to("commits"), commit.toJson(uuid(), this::spec), Resend.WITH_KEY, commit.key())));
     }
 
     /** Makes a new snapshot with the files of a retained or tagged one, and returns its id. */

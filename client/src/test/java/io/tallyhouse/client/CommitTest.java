@@ -1,19 +1,28 @@
 package io.tallyhouse.client;
 
-import io.tallyhouse.model.Failure;
-import java.util.List;
-import io.tallyhouse.model.RequestException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class CommitTest {
     private final Commit commit = Commit.append(List.of());
 
     @Test
     void anUnknownOutcomeOutlastsRefusalsThatDoNotSettleIt() {
-        assertThat(Stream.of(Failure.UNAVAILABLE, Failure.UNKNOWN, Failure.UNAVAILABLE, Failure.EXPIRED, Failure.CONFLICT).map(this::reportedFor))
-                .containsExactly(Failure.UNAVAILABLE, Failure.UNKNOWN, Failure.UNKNOWN, Failure.UNKNOWN, Failure.CONFLICT);
+        assertThat(Stream.of(
+                                Failure.UNAVAILABLE,
+                                Failure.UNKNOWN,
+                                Failure.UNAVAILABLE,
+                                Failure.EXPIRED,
+                                Failure.CONFLICT)
+                        .map(this::reportedFor))
+                .containsExactly(
+                        Failure.UNAVAILABLE, Failure.UNKNOWN, Failure.UNKNOWN, Failure.UNKNOWN, Failure.CONFLICT);
     }
 
     @Test
@@ -23,8 +32,11 @@ class CommitTest {
     }
 
     private Failure reportedFor(Failure answer) {
-        return assertThrows(RequestException.class, () -> commit.send(() -> {
-            throw answer.because("the cause");
-        })).failure();
+        return assertThrows(
+                        RequestException.class,
+                        () -> commit.send(() -> {
+                            throw answer.because("the cause");
+                        }))
+                .failure();
     }
 }

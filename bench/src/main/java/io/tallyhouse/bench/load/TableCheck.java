@@ -1,14 +1,10 @@
 package io.tallyhouse.bench.load;
 
-import io.tallyhouse.client.storage.Storage;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.formats.FormatModelRegistry;
-import org.apache.iceberg.io.InputFile;
-import com.google.common.collect.Streams;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -17,10 +13,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.InputFile;
 
 /** Compares one table with the answers that its commits got. */
 record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, long keptFromMicros) {
@@ -88,15 +87,17 @@ record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, 
     private LongStream idsIn(List<DataFile> files, Storage storage) {
         LongStream.Builder ids = LongStream.builder();
         for (DataFile file : files) {
-            EventFile.serialOf(file.location()).ifPresentOrElse(
-                    serial -> EventFile.ids(serial, file.recordCount()).forEach(ids),
-                    () -> readIds(storage.open(file.location(), file.fileSizeInBytes()), ids));
+            EventFile.serialOf(file.location())
+                    .ifPresentOrElse(
+                            serial -> EventFile.ids(serial, file.recordCount()).forEach(ids),
+                            () -> readIds(storage.open(file.location(), file.fileSizeInBytes()), ids));
         }
         return ids.build();
     }
 
     private void readIds(InputFile file, LongStream.Builder ids) {
-        try (CloseableIterable<Record> rows = FormatModelRegistry.<Record, Object>readBuilder(FileFormat.PARQUET, Record.class, file)
+        try (CloseableIterable<Record> rows = FormatModelRegistry.<Record, Object>readBuilder(
+                        FileFormat.PARQUET, Record.class, file)
                 .project(table.schema().select(EventFile.ID_COLUMN))
                 .build()) {
             rows.forEach(row -> ids.add(row.get(0, Long.class)));

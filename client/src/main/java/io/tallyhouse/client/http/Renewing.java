@@ -1,11 +1,11 @@
 package io.tallyhouse.client.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
 import io.tallyhouse.model.Futures;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A token or key that expires. Past half its life it is replaced in the background, so callers seldom wait for it. */
 public final class Renewing<T> {

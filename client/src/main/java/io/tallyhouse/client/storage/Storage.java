@@ -1,10 +1,8 @@
 package io.tallyhouse.client.storage;
 
-import java.util.Arrays;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -25,8 +23,10 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.io.InputFile;
@@ -75,7 +75,11 @@ public final class Storage {
             return new RemoteFile(location, sizeBytes, (offset, length) -> read(location, offset, length));
         }
         Supplier<byte[]> whole = Suppliers.memoize(() -> read(location, 0, (int) sizeBytes));
-        return new RemoteFile(location, sizeBytes, (offset, length) -> Arrays.copyOfRange(whole.get(), (int) offset, Math.min((int) offset + length, whole.get().length)));
+        return new RemoteFile(
+                location,
+                sizeBytes,
+                (offset, length) -> Arrays.copyOfRange(
+                        whole.get(), (int) offset, Math.min((int) offset + length, whole.get().length)));
     }
 
     /** With it, the store refuses content that was damaged on its way. */

@@ -2,16 +2,12 @@ package io.tallyhouse.node.client;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import io.tallyhouse.client.Admin;
-import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +40,6 @@ public final class ClusterOptions {
             description = "For an operator's commands without --dir. Or set TALLYHOUSE_ADMIN_TOKEN.")
     @Nullable
     Path adminTokenFile;
-
 
     /** Whether the arguments themselves name a cluster. */
     public boolean isGiven() {

@@ -1,24 +1,29 @@
 package io.tallyhouse.node.client;
 
 import io.tallyhouse.client.Admin;
-import java.time.Duration;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.http.Timeouts;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.client.http.Timeouts;
 
 /** A command's way to its cluster. */
 final class Connection {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
-    @Option(names = "--timeout", scope = ScopeType.INHERIT, paramLabel = "SECONDS", description = "How long each request keeps trying (default: 30).")
+    @Option(
+            names = "--timeout",
+            scope = ScopeType.INHERIT,
+            paramLabel = "SECONDS",
+            description = "How long each request keeps trying (default: 30).")
     int timeoutSeconds = (int) Timeouts.DEFAULT.total().toSeconds();
 
     Tallyhouse open() throws IOException {
-        return Tallyhouse.connect(cluster.urls(), new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)));
+        return Tallyhouse.connect(
+                cluster.urls(), new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)));
     }
 
     void asAdmin(Action<Admin> action) throws IOException, InterruptedException {

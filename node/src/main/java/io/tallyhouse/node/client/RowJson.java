@@ -1,6 +1,5 @@
 package io.tallyhouse.node.client;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -8,8 +7,10 @@ import com.google.common.base.Preconditions;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,11 +104,15 @@ final class RowJson {
             strict = new DoubleNode(json.doubleValue());
         } else if (json.isTextual() && type.equals(Types.TimestampType.withZone())) {
             Instant time = OffsetDateTime.parse(json.textValue()).toInstant();
-            Preconditions.checkArgument(time.getNano() % 1000 == 0, "%s is finer than a microsecond", json);
+            Preconditions.checkArgument(
+                    time.truncatedTo(ChronoUnit.MICROS).equals(time), "%s is finer than a microsecond", json);
             strict = new TextNode(time.toString());
         }
         Object value = SingleValueParser.fromJson(type, strict);
-        Preconditions.checkArgument(!(value instanceof Number number) || Double.isFinite(number.doubleValue()), "the number is too large for a %s", type);
+        Preconditions.checkArgument(
+                !(value instanceof Number number) || Double.isFinite(number.doubleValue()),
+                "the number is too large for a %s",
+                type);
         return GenericDataUtil.internalToGeneric(type, value);
     }
 }

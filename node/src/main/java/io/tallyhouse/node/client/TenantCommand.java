@@ -51,7 +51,8 @@ public final class TenantCommand extends ClientCommand {
             @Option(names = "--min-snapshots", paramLabel = "N") @Nullable Long minSnapshots,
             @Option(names = "--max-snapshots", paramLabel = "N") @Nullable Long maxSnapshots)
             throws IOException, InterruptedException {
-        connection.asAdmin(admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
+        connection.asAdmin(
+                admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
     }
 
     @Command(description = "Delete a tenant with all its tables and files, for good.")

@@ -61,7 +61,9 @@ final class TenantOptions {
         if (id.isPresent() && secret.isPresent()) {
             return new TenantCredentials(name, id.get(), secret.get());
         }
-        return SavedCredentials.read(connection.cluster.directory()
+        return SavedCredentials.read(connection
+                .cluster
+                .directory()
                 .map(directory -> SavedCredentials.file(directory, name))
                 .filter(Files::exists)
                 .orElseThrow(() -> Failure.INVALID.because("no secret is saved for the tenant " + name

@@ -1,6 +1,5 @@
 package io.tallyhouse.tests.client;
 
-import java.util.stream.Stream;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
@@ -93,16 +93,23 @@ class JavaClientIT {
     @Test
     void nullsAndNaNsMatchNoRangeWhicheverFileTheyAreIn() throws IOException {
         Table table = tenant.createTable(name("t"), new Schema(optional(1, "x", Types.DoubleType.get())));
-        table.append(Stream.of(1.0, 9.0, null, Double.NaN).map(x -> GenericRecord.create(table.schema()).copy("x", x)).toList());
+        table.append(Stream.of(1.0, 9.0, null, Double.NaN)
+                .map(x -> GenericRecord.create(table.schema()).copy("x", x))
+                .toList());
 
         assertThat(column(table, Expressions.lessThan("x", 5.0), "x")).containsExactly(1.0);
-        assertThat(column(table, Expressions.not(Expressions.lessThan("x", 5.0)), "x")).containsExactly(9.0);
+        assertThat(column(table, Expressions.not(Expressions.lessThan("x", 5.0)), "x"))
+                .containsExactly(9.0);
         assertThat(column(table, Expressions.isNull("x"), "x")).singleElement().isNull();
     }
 
     @Test
     void filesStayReadableWhenTheColumnThatPartitionedThemIsDropped() {
-        Table table = tenant.createTable(name("t"), Events.SCHEMA, PartitionSpec.builderFor(Events.SCHEMA).identity("name").build(), UNCOMPACTED);
+        Table table = tenant.createTable(
+                name("t"),
+                Events.SCHEMA,
+                PartitionSpec.builderFor(Events.SCHEMA).identity("name").build(),
+                UNCOMPACTED);
         table.append(Events.rows(1, 2));
 
         table.updateSpec(update -> update.removeField("name"));
