@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -10,18 +11,13 @@ import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * The request keys of changes to names and namespaces. A refusal is remembered like a success: otherwise a stalled copy
  * of a drop that was answered "no such table" could wake up later and drop a new table of that name.
  */
 final class KeyRows {
-    /** A key is kept this much longer than promised, so a client's fast clock cannot make a forgotten one look new. */
-    private static final long CLOCK_MARGIN_MS = Duration.ofMinutes(10).toMillis();
-
     private KeyRows() {}
 
     static Optional<HomeReply> firstAnswer(HomeCommand command, LogPosition position, Rows rows) {
@@ -31,8 +27,8 @@ final class KeyRows {
         RequestKey key = command.getKey();
         Optional<KeyRow> known =
                 HomeRows.get(rows, HomeKeys.requestKey(command.getTenant(), key.getKey()), KeyRow.parser());
-        if (known.isEmpty() && madeBefore(key.getKey(), position.wallTimeMs() - command.getKeyLifetimeMs())) {
-            throw Failure.EXPIRED.because("request key " + key.getKey() + " is too old to tell whether it was used");
+        if (known.isEmpty()) {
+            KeyLifetimes.requireRecent(key.getKey(), position.wallTimeMs(), command.getKeyLifetimeMs());
         }
         if (known.filter(row -> row.getFingerprint() != key.getFingerprint()).isPresent()) {
             throw Failure.INVALID.because("request key " + key.getKey() + " was used for a different request");
@@ -67,7 +63,7 @@ final class KeyRows {
             HomeCommand command, RequestKey key, HomeReply.Builder reply, LogPosition position, WritableRows rows) {
         put(command.getTenant(), key, reply.setReplayed(true).build(), rows);
         Chore.Builder forget = Chore.newBuilder().setTenant(command.getTenant()).setForgetKey(key.getKey());
-        ChoreRows.add(forget, command.getKeyLifetimeMs() + CLOCK_MARGIN_MS, position, rows);
+        ChoreRows.add(forget, KeyLifetimes.keptMs(command.getKeyLifetimeMs()), position, rows);
     }
 
     private static void put(int tenant, RequestKey key, HomeReply reply, WritableRows rows) {
@@ -76,14 +72,5 @@ final class KeyRows {
                 .setReply(reply)
                 .build();
         rows.put(HomeKeys.requestKey(tenant, key.getKey()), row.toByteArray());
-    }
-
-    private static boolean madeBefore(String key, long wallTimeMs) {
-        try {
-            UUID uuid = UUID.fromString(key);
-            return uuid.version() == 7 && uuid.getMostSignificantBits() >>> 16 < wallTimeMs;
-        } catch (IllegalArgumentException notUuid) {
-            return false;
-        }
     }
 }

@@ -165,6 +165,17 @@ class NameIdentityTest {
     }
 
     @Test
+    void aKeyIsTakenWhileItsChangeIsStillUnsettled() {
+        cluster.create("t");
+        cluster.create("u");
+        cluster.network.failing(2, Fault.LOSE_REPLY, () -> cluster.names.drop(tenant, Kind.TABLE, name("t"), key("k")));
+
+        assertFails(Failure.INVALID, () -> cluster.names.drop(tenant, Kind.TABLE, name("u"), key("k")));
+
+        assertThat(cluster.list()).containsExactly("u");
+    }
+
+    @Test
     void aForgottenKeyIsRecognisedByItsAge() {
         Optional<RequestKey> key = key(new UUID(cluster.groups.clock().millis() << 16 | 0x7000, 1L << 63).toString());
         cluster.create("t");

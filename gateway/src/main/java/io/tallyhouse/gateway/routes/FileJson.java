@@ -19,10 +19,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.types.Types;
 
-/**
- * Writes a file in the REST form that Iceberg's Java parser reads, bounds in hex, plus its sequence number. It goes
- * straight from the entry, because building Iceberg's own file object costs more than all the rest of a listing.
- */
+/** Writes a file in the REST form that Iceberg's Java parser reads, bounds in hex, plus its sequence number. */
 final class FileJson {
     private interface ValueWriter {
         void write(ColumnMetrics column) throws IOException;

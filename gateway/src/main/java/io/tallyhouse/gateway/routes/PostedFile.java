@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A data or delete file in a commit's body, seen through Iceberg's interface. Iceberg's own parser reads only one of
- * the two spellings of bounds, and builds an Avro schema for every file.
+ * the two spellings of bounds.
  */
 final class PostedFile implements DeleteFile {
     private final Fields file;
