@@ -180,6 +180,22 @@ class ComingBackTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/MANIFEST-", ".sst", "/log/"})
+    void aReplicaThatLostFilesRejoins(String partOfName) throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.fill("a", 5);
+        cluster.node("c").stop();
+        for (Path file : cluster.node("c").files()) {
+            if (file.toString().contains(partOfName)) {
+                Files.delete(file);
+            }
+        }
+        cluster.start("c");
+
+        assertThat(cluster.countOn("c")).isEqualTo(5);
+    }
+
     @Test
     void theDiskOfAReplacedIncarnationRejoinsAsANewOne() throws IOException {
         cluster = TestCluster.ofThree(directory, Map.of());

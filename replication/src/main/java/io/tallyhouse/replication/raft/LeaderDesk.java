@@ -18,9 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes the requests that only a leader can serve, from any thread, and works through them on the group's loop. */
 final class LeaderDesk {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderDesk.class);
+
     private final GroupContext context;
     private final RaftNodeImpl node;
     private final RowStore rows;
@@ -30,6 +34,8 @@ final class LeaderDesk {
     private final Queries queries;
     private final Handover handover;
     private final AtomicBoolean woken = new AtomicBoolean();
+    private final CompletableFuture<Reply> closed = new CompletableFuture<>();
+    private int ledTerm;
 
     LeaderDesk(
             GroupContext context,
@@ -84,6 +90,7 @@ final class LeaderDesk {
     void close() {
         proposals.queue().close();
         queries.queue().close();
+        closed.complete(Replies.NOT_LEADER);
     }
 
     private void work() {
@@ -91,6 +98,11 @@ final class LeaderDesk {
             proposals.queue().redirectAll();
             queries.queue().redirectAll();
         } else if (rows.applied().getTerm() == node.state().term()) {
+            if (ledTerm != node.state().term()) {
+                ledTerm = node.state().term();
+                LOG.info("This node leads group {} in term {}", context.group(), ledTerm);
+                context.metrics().counter("replication.elections").increment();
+            }
             if (!handover.isUnderWay()) {
                 proposals.appendNext();
             }
@@ -106,7 +118,8 @@ final class LeaderDesk {
 
     private CompletableFuture<Reply> onLoop(Supplier<CompletableFuture<Reply>> task) {
         return completedFuture(task)
-                .thenComposeAsync(_ -> leads() ? task.get() : completedFuture(Replies.NOT_LEADER), context.loop());
+                .thenComposeAsync(_ -> leads() ? task.get() : completedFuture(Replies.NOT_LEADER), context.loop())
+                .applyToEither(closed, reply -> reply);
     }
 
     private Reply report(List<Member> caughtUp) {

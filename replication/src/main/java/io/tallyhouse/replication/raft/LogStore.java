@@ -1,6 +1,7 @@
 package io.tallyhouse.replication.raft;
 
 import io.microraft.RaftEndpoint;
+import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
@@ -88,7 +89,9 @@ final class LogStore implements RaftStore {
     }
 
     private void synced(LeaderState leadership, long index) {
-        if (leadership.equals(node.get().state().leaderState()) && index > leadership.flushedLogIndex()) {
+        if (node.get().getStatus() != RaftNodeStatus.TERMINATED
+                && leadership.equals(node.get().state().leaderState())
+                && index > leadership.flushedLogIndex()) {
             leadership.flushedLogIndex(index);
             node.get().tryAdvanceCommitIndex();
         }

@@ -147,7 +147,7 @@ public final class RaftGroup {
                             : new RemovedException());
             return;
         }
-        context.loop().schedule(this::tick, Timers.TICK);
+        context.loop().schedule(this::tick, timers.untilNextTick());
         timers.tick();
         desk.tick();
     }

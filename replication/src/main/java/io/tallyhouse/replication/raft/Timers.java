@@ -6,6 +6,7 @@ import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Duration;
@@ -60,6 +61,12 @@ final class Timers implements RaftNodeExecutor {
         nowMs += elapsedMs * SPEED * (leaderIsGone ? SPEED_WHEN_LEADER_IS_GONE : 1);
     }
 
+    /** All groups tick together, so an idle node wakes once for all of them. */
+    Duration untilNextTick() {
+        return Duration.ofNanos(
+                TICK.toNanos() - Math.floorMod(context.platform().nanoTime(), TICK.toNanos()));
+    }
+
     @Override
     public void execute(Runnable task) {
         task.run();
@@ -77,6 +84,9 @@ final class Timers implements RaftNodeExecutor {
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         if (task instanceof LeaderElectionTimeoutTask) {
             scheduleEndOfCandidacy();
+        } else if (task instanceof HeartbeatTask && node.get().state().role() == RaftRole.LEADER) {
+            // Leaders' heartbeats share packets. Followers keep their own rhythm, or they would all stand at once.
+            context.loop().schedule(task, TICK.plus(untilNextTick()));
         } else {
             context.loop().schedule(task, Duration.ofNanos(unit.toNanos(delay) / SPEED));
         }

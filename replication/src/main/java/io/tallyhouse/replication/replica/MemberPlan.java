@@ -19,11 +19,11 @@ import java.util.stream.Stream;
  * @param surplus which members to remove once they are
  */
 public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surplus) {
-    /** Puts this incarnation in the place of its node's other ones. */
+    /** Makes this incarnation a voter in place of its node's others, if the node is a member at all. */
     static MemberPlan replacing(int group, Member self, Members members) {
         Predicate<Member> sameNode = member -> member.getNode().equals(self.getNode());
-        boolean votes = members.getVotersList().stream().anyMatch(sameNode);
-        return new MemberPlan(group, votes ? List.of(self) : List.of(), sameNode.and(member -> !member.equals(self)));
+        boolean belongs = everyone(members).anyMatch(sameNode);
+        return new MemberPlan(group, belongs ? List.of(self) : List.of(), sameNode.and(member -> !member.equals(self)));
     }
 
     public static Stream<Member> everyone(Members members) {
@@ -44,9 +44,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
         }
         for (Member member : wanted) {
             if (members.getLearnersList().contains(member)) {
-                return leader.getCaughtUpList().contains(member)
-                        ? change(MemberChange.Kind.PROMOTE, member, members)
-                        : Optional.empty();
+                return leader.getCaughtUpList().contains(member) ? promotion(member, leader) : Optional.empty();
             }
         }
         for (Member member : wanted) {
@@ -55,6 +53,14 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
             }
         }
         return removal(leader);
+    }
+
+    /** A silent voter makes room first: with it among four, recovery after a reboot would wait for it for ever. */
+    private Optional<LeaderRequest> promotion(Member learner, Standing leader) {
+        boolean silentSurplus = leader.getCommitted().getVotersList().stream()
+                .anyMatch(surplus.and(voter -> !leader.getCaughtUpList().contains(voter)));
+        return (silentSurplus ? removal(leader) : Optional.<LeaderRequest>empty())
+                .or(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted()));
     }
 
     /** Silent voters go first and the leader last, and none goes unless a majority of the rest is caught up. */

@@ -180,7 +180,7 @@ final class Session {
         } else if (raft == null) {
             recovery.judge(own, answers).ifPresent(verdict -> resume(stored, verdict));
         } else {
-            leader.ifPresent(this::replaceEarlierIncarnation);
+            leader.ifPresent(this::takePlace);
         }
     }
 
@@ -190,7 +190,7 @@ final class Session {
                 && MemberPlan.everyone(committed).noneMatch(own.getSelf()::equals);
     }
 
-    private void replaceEarlierIncarnation(Standing leader) {
+    private void takePlace(Standing leader) {
         MemberPlan.replacing(context.group(), context.self(), leader.getCommitted())
                 .nextStep(leader)
                 .ifPresent(step -> {

@@ -200,8 +200,10 @@ public final class Router implements Groups {
 
         private void retry(String triedNode) {
             route.missedBy(triedNode);
-            if (closed || !route.park(request.getSerializedSize(), () -> attempt(null))) {
+            if (!route.park(request.getSerializedSize(), () -> attempt(null))) {
                 fail(Failure.UNAVAILABLE, "too many requests are waiting for a leader of group " + request.getGroup());
+            } else if (closed) {
+                route.wakeAll();
             }
         }
 
