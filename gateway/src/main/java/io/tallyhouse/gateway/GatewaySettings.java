@@ -11,7 +11,7 @@ public final class GatewaySettings {
     public static final Setting<Long> BUFFER_BYTES = Setting.bytes(
             "http.buffer-bytes",
             512 << 20,
-            "Memory for requests in progress, each counted at four times its body. One tenant may use half.");
+            "Memory for requests in progress, counted as parsed JSON. One tenant may use half.");
     public static final Setting<Duration> IDLE =
             Setting.seconds("http.idle-seconds", 300, "How long a connection may take to deliver its next request.");
     public static final Setting<Duration> TOKEN_LIFETIME =

@@ -76,6 +76,14 @@ class ConnectionTest {
     }
 
     @Test
+    void aSmallBodyThatWouldParseIntoAHugeTreeIsRefused() throws IOException {
+        String replies = exchange(post("/echo", acme, "[" + "{},".repeat(20_000) + "{}]") + LAST);
+
+        assertThat(statuses(replies)).containsExactly(413, 200);
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
     void aRefusedBodyIsSkippedAndTheConnectionLivesOn() throws IOException {
         String chunks = ("ea60\r\n" + "x".repeat(60_000) + "\r\n").repeat(3) + "0\r\n\r\n";
 

@@ -17,6 +17,11 @@ final class Exchange {
     /** A parsed body takes several times the memory of its text. */
     static final int BODY_WEIGHT = 4;
 
+    /** What a JSON tree adds for each value and each container. A body of "[{},{},..." is nearly all that. */
+    private static final int VALUE_BYTES = 32;
+
+    private static final int CONTAINER_BYTES = 96;
+
     /** A thread's stack, the headers and a small response. */
     private static final int OVERHEAD_BYTES = 16 << 10;
 
@@ -55,9 +60,9 @@ final class Exchange {
             return;
         }
         checkSize((long) bodyBytes + added);
-        charge((long) added * BODY_WEIGHT);
         body = Bytes.ensureCapacity(body, bodyBytes + added, bodyBytes);
         content.readBytes(body, bodyBytes, added);
+        charge(weight(bodyBytes, bodyBytes + added));
         bodyBytes += added;
     }
 
@@ -94,7 +99,22 @@ final class Exchange {
         }
     }
 
+    private long weight(int from, int to) {
+        long bytes = (long) (to - from) * BODY_WEIGHT;
+        for (int i = from; i < to; i++) {
+            bytes += switch (body[i]) {
+                case ',', ':' -> VALUE_BYTES;
+                case '{', '[' -> CONTAINER_BYTES;
+                default -> 0;
+            };
+        }
+        return bytes;
+    }
+
     private void charge(long bytes) {
+        if (chargedBytes + bytes > budget.shareBytes()) {
+            throw Failure.TOO_LARGE.because("the request body is too large: it has too many values to parse at once");
+        }
         budget.take(caller(), bytes);
         chargedBytes += bytes;
     }

@@ -17,7 +17,7 @@ final class MemoryBudget {
 
     void take(int caller, long bytes) {
         long byCaller = usedByCaller.merge(caller, bytes, Long::sum);
-        if (usedBytes.addAndGet(bytes) > totalBytes || byCaller > totalBytes / 2) {
+        if (usedBytes.addAndGet(bytes) > totalBytes || byCaller > shareBytes()) {
             giveBack(caller, bytes);
             throw Failure.UNAVAILABLE.because("too many requests are in progress");
         }
@@ -26,6 +26,11 @@ final class MemoryBudget {
     void giveBack(int caller, long bytes) {
         usedBytes.addAndGet(-bytes);
         usedByCaller.computeIfPresent(caller, (_, used) -> used == bytes ? null : used - bytes);
+    }
+
+    /** The most that one caller may hold. */
+    long shareBytes() {
+        return totalBytes / 2;
     }
 
     long usedBytes() {
