@@ -6,7 +6,7 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
 /** Lets Iceberg's own scan read through the S3 front. */
-record StorageFileIO(Storage storage) implements FileIO {
+public record StorageFileIO(Storage storage) implements FileIO {
     @Override
     public InputFile newInputFile(String location) {
         return storage.open(location, storage.sizeBytes(location));
