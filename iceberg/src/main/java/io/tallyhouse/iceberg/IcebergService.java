@@ -17,7 +17,6 @@ import io.tallyhouse.model.store.RenderedObjects;
 
 /** Tables as Iceberg, in both directions. One serves a whole node. */
 public final class IcebergService {
-    private static final int CACHES = 5;
 
     private final TableLoader loader;
     private final TableCommitter committer;
@@ -26,11 +25,13 @@ public final class IcebergService {
     private final RenderedObjects renderedObjects;
 
     public IcebergService(Catalog catalog, ObjectStore store, Settings settings) {
-        long cacheBytes = settings.get(IcebergSettings.CACHE_BYTES) / CACHES;
+        // History gets half of the memory, and four other caches share the rest.
+        long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
+        long cacheBytes = historyBytes / 4;
         Parts parts = new Parts(catalog.tables(), cacheBytes);
         Layouts layouts = new Layouts(parts, cacheBytes);
         Histories histories =
-                new Histories(catalog.tables(), cacheBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
+                new Histories(catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
         Listings listings = new Listings(parts, histories);
         Renderings renderings = new Renderings(catalog, store);
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, cacheBytes);

@@ -6,7 +6,7 @@ import java.util.List;
 /** The limits of the Iceberg view. */
 public final class IcebergSettings {
     public static final Setting<Long> CACHE_BYTES = Setting.bytes(
-            "iceberg.cache-bytes", 160L << 20, "Memory for encoded history, schemas, manifest lists and scan plans");
+            "iceberg.cache-bytes", 256L << 20, "Memory for encoded history, schemas, manifest lists and scan plans");
     public static final Setting<Long> IMPORT_BYTES = Setting.bytes(
             "iceberg.import-bytes", 256L << 20, "Memory for reading engines' commits; it limits the size of one");
     public static final Setting<Integer> LISTED_SNAPSHOTS = Setting.count(

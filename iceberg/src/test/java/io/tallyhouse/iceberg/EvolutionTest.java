@@ -71,6 +71,8 @@ class EvolutionTest {
                 2,
                 NestedField.optional(9, "other", Types.LongType.get()),
                 "Cannot find source column for partition field");
+        engine.updateSpec().addField("part", Expressions.bucket("id", 3)).commit();
+        assertRefused(0, NestedField.optional(9, "part", Types.StringType.get()), "part");
         assertRefused(0, NestedField.optional(9, "any", Types.VariantType.get()), "not supported until v3");
     }
 

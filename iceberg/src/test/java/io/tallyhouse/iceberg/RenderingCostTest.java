@@ -1,22 +1,29 @@
 package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddSchema;
 import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
@@ -113,6 +120,75 @@ class RenderingCostTest {
                 .hasSize(1000)
                 .allMatch(snapshot -> loaded.schemasById().containsKey(snapshot.schemaId()));
         assertThat(EngineOperations.json(lake.node.loader().load(table))).hasSizeLessThan(600_000);
+    }
+
+    @Test
+    void aHistoryOfHugeSummariesIsCutToFitAndIsTheSameOnEveryNode() {
+        Settings small = new Settings(Map.of(IcebergSettings.CACHE_BYTES.key(), "8000000"));
+        IcebergService warm = new IcebergService(lake.catalog, lake.store, small);
+        Commit large = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.newBuilder().putSummary("note", "x".repeat(50_000)))
+                .build();
+        for (int commit = 0; commit < 100; commit++) {
+            lake.catalog.commits().commit(table, large);
+            warm.loader().load(table);
+        }
+        String shown = EngineOperations.json(warm.loader().load(table));
+
+        assertThat(shown).hasSizeBetween(500_000, 1_100_000).contains("\"current-snapshot-id\":100,");
+        assertThat(EngineOperations.json(new IcebergService(lake.catalog, lake.store, small)
+                        .loader()
+                        .load(table)))
+                .isEqualTo(shown);
+    }
+
+    @Test
+    void snapshotsWhoseSchemasDoNotFitLookExpiredUnlessTagged() {
+        for (int change = 0; change < 60; change++) {
+            Schema schema = new Schema(
+                    Lake.SCHEMA.findField(1),
+                    Lake.SCHEMA.findField(2),
+                    NestedField.optional(3, "name", Types.StringType.get(), change + "x".repeat(500_000)));
+            List<MetadataUpdate> updates = new ArrayList<>(List.of(new AddSchema(schema), new SetCurrentSchema(-1)));
+            if (change == 2) {
+                updates.addAll(TableMetadata.buildFrom(
+                                EngineOperations.of(lake.engine(table)).current())
+                        .setRef("old", SnapshotRef.tagBuilder(2).build())
+                        .build()
+                        .changes());
+            }
+            lake.node.committer().commit(table, new CommitRequest(List.of(), updates, List.of()));
+            lake.append(table, change);
+        }
+        Table engine = lake.engine(table);
+
+        assertThat(engine.schemas()).hasSizeLessThan(40);
+        assertThat(engine.snapshots())
+                .hasSizeLessThan(40)
+                .allMatch(snapshot -> engine.schemas().containsKey(snapshot.schemaId()));
+        assertThat(Lake.paths(engine.newScan().useRef("old"))).hasSize(2);
+    }
+
+    @Test
+    void loadsDuringALongRenderingBuildOnIt() {
+        lake.commit(
+                table,
+                Operation.APPEND,
+                IntStream.range(0, MANY_FILES)
+                        .mapToObj(id -> lake.dataFile(table, id))
+                        .toList(),
+                List.of());
+        CompletableFuture<?> first =
+                CompletableFuture.runAsync(() -> lake.node.loader().load(table));
+        await().pollInterval(Duration.ofMillis(1))
+                .until(() -> !lake.rendered(table).isEmpty());
+        lake.append(table, 1);
+        renderHead(lake.node);
+        first.join();
+
+        assertThat(lake.rendered(table))
+                .filteredOn(object -> object.size() > 10_000)
+                .hasSize(Math.ceilDiv(MANY_FILES, 8192));
     }
 
     private List<DataFile> bulkLoad() {

@@ -7,7 +7,10 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.view.Views;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import org.apache.iceberg.rest.requests.CreateViewRequest;
 import org.apache.iceberg.rest.requests.CreateViewRequestParser;
@@ -20,12 +23,16 @@ record ViewHandlers(Names names, Views views) {
     Response create(Request request) {
         ObjectNode body = request.json();
         CreateViewRequest view = Request.validated("view", () -> CreateViewRequestParser.fromJson(body));
-        return afterChange(names.create(
-                request.tenant(),
-                Kind.VIEW,
-                Bodies.newName(request, body),
-                id -> Views.first(id, view),
-                request.requestKey()));
+        TableName name = Bodies.newName(request, body);
+try {
+return afterChange(names.create(request.tenant(), Kind.VIEW, name, id -> Views.first(id, view), request.requestKey()));
+} catch (RequestException refusal) {
+// Java's view builder leaves its checks to the server, and its callers expect the builder's exception.
+if (refusal.failure() == Failure.INVALID && refusal.getCause() instanceof IllegalArgumentException cause) {
+return Response.error(400, "IllegalArgumentException", String.valueOf(cause.getMessage()));
+}
+throw refusal;
+}
     }
 
     Response load(Request request) {

@@ -136,6 +136,8 @@ final class DefinitionEdit {
     }
 
     private void followSources(PartitionSpec spec, DefinitionView.Builder view) {
+        // Throws if a column takes the name of one of the spec's fields, after which nobody could read the spec.
+        spec.toUnbound().bind(next.schema(), true);
         boolean complete = true;
         for (PartitionField field : spec.fields()) {
             Type former = spec.schema().findType(field.sourceId());

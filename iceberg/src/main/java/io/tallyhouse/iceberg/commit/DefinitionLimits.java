@@ -48,8 +48,6 @@ final class DefinitionLimits {
                         !(field.transform() instanceof UnknownTransform),
                         "unknown partition transform " + field.transform());
             }
-            // The catalog binds every listed spec to the current schema.
-            spec.toUnbound().bind(metadata.schema(), true).partitionType().field(0);
         }
         require(
                 metadata.sortOrders().size() <= MAX_SPECS_OR_ORDERS,

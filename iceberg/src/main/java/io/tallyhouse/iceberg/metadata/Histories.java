@@ -22,48 +22,56 @@ import java.util.stream.Stream;
 public final class Histories {
     private static final int PAGE = 1000;
 
-    /** A table's unbroken line of snapshots, and the tagged ones from before it. */
-    record History(List<ListedSnapshot> line, List<ListedSnapshot> tagged) {}
+    /**
+     * A table's unbroken line of snapshots, and the tagged ones from before it.
+     *
+     * @param floor the line has all from here on that were retained and fit
+     */
+    record History(long floor, List<ListedSnapshot> line, List<ListedSnapshot> tagged) {}
 
-    private static final History NONE = new History(List.of(), List.of());
+    private static final History NONE = new History(Long.MAX_VALUE, List.of(), List.of());
 
     private final Tables tables;
     private final int maxListed;
+    private final long maxLineBytes;
     private final Cache<TableId, History> cache;
 
     public Histories(Tables tables, long cacheBytes, int maxListed) {
         this.tables = tables;
         this.maxListed = maxListed;
+        this.maxLineBytes = cacheBytes / 2;
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
                 .weigher((TableId _, History history) -> weight(history))
                 .build();
     }
 
-    /** The line ends at the version's snapshot. It starts above the floor if older ones have expired since. */
+    /** The line ends at the version's snapshot. It starts above the floor if older ones are gone or do not fit. */
     History of(TableId table, TableVersion version, Collection<Long> taggedIds) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
         History known = Objects.requireNonNullElse(cache.getIfPresent(table), NONE);
         long first = Math.max(version.floor(), version.snapshotId() - maxListed + 1);
-        List<ListedSnapshot> line = line(table, known.line(), first, version.snapshotId());
+        List<ListedSnapshot> line = line(table, known, first, version.snapshotId());
         History history = new History(
-                line, tagged(table, known.tagged(), taggedIds, line.getFirst().id()));
-        if (known.line().isEmpty() || known.line().getLast().id() <= version.snapshotId()) {
+                first,
+                line,
+                tagged(table, known.tagged(), taggedIds, line.getFirst().id()));
+        if (known.line().isEmpty() || known.line().getLast().id() < version.snapshotId() || first <= known.floor()) {
             cache.put(table, history);
         }
         return history;
     }
 
-    private List<ListedSnapshot> line(TableId table, List<ListedSnapshot> known, long first, long last) {
+    private List<ListedSnapshot> line(TableId table, History known, long first, long last) {
         List<ListedSnapshot> line = new ArrayList<>();
-        if (!known.isEmpty() && known.getFirst().id() <= first) {
-            known.stream()
+        if (known.floor() <= first) {
+            known.line().stream()
                     .filter(snapshot -> snapshot.id() >= first && snapshot.id() <= last)
                     .forEach(line::add);
         }
-        long next = first + line.size();
+        long next = line.isEmpty() ? first : line.getLast().id() + 1;
         while (next <= last) {
             List<Snapshot> page =
                     tables.snapshots(TableRef.byId(table), next - 1, (int) Math.min(PAGE, last - next + 1));
@@ -77,8 +85,18 @@ public final class Histories {
                     .filter(snapshot -> snapshot.getId() <= last)
                     .forEach(snapshot -> line.add(ListedSnapshot.of(table, snapshot)));
             next = line.getLast().id() + 1;
+            dropWhatDoesNotFit(line);
         }
         return line;
+    }
+
+    private void dropWhatDoesNotFit(List<ListedSnapshot> line) {
+        int from = line.size() - 1;
+        long bytes = line.getLast().weightBytes();
+        while (from > 0 && bytes + line.get(from - 1).weightBytes() <= maxLineBytes) {
+            bytes += line.get(--from).weightBytes();
+        }
+        line.subList(0, from).clear();
     }
 
     /** A tag that has been dropped since the definition was read may have lost its snapshot, and is left out. */

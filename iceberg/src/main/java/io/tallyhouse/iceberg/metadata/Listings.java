@@ -5,12 +5,14 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** Gathers what a load shows. */
 public final class Listings {
+    /** Snapshots that would need more look expired. */
+    private static final long MAX_OLD_SCHEMA_BYTES = 8 << 20;
+
     private final Parts parts;
     private final Histories histories;
 
@@ -26,17 +28,40 @@ public final class Listings {
     public Listing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
         Histories.History history =
                 histories.of(table, version, definition.getTagsMap().values());
-        Set<Integer> schemaIds = new HashSet<>(definition.getSchemaIdsList());
-        history.line().forEach(snapshot -> schemaIds.add(snapshot.schemaId()));
-        history.tagged().forEach(snapshot -> schemaIds.add(snapshot.schemaId()));
+        Map<Integer, String> schemas = parts.get(table, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
+        int hidden = addSchemas(table, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
+        if (hidden > 0) {
+            TableVersion shorter = new TableVersion(
+                    version.snapshotId(),
+                    version.definitionVersion(),
+                    history.line().get(hidden).id());
+            history = histories.of(table, shorter, definition.getTagsMap().values());
+        }
+        addSchemas(table, history.tagged(), schemas, Long.MAX_VALUE);
         return new Listing(
                 table,
                 definition,
                 history.line(),
                 history.tagged(),
                 writerMarkers,
-                parts.get(table, DefinitionPart.Kind.SCHEMA, schemaIds),
+                schemas,
                 parts.get(table, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
                 parts.get(table, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()));
+    }
+
+    /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */
+    private int addSchemas(TableId table, List<ListedSnapshot> snapshots, Map<Integer, String> schemas, long maxBytes) {
+        long bytes = 0;
+        for (int left = snapshots.size(); left > 0; left--) {
+            int schemaId = snapshots.get(left - 1).schemaId();
+            if (!schemas.containsKey(schemaId)) {
+                if (bytes > maxBytes) {
+                    return left;
+                }
+                schemas.putAll(parts.get(table, DefinitionPart.Kind.SCHEMA, List.of(schemaId)));
+                bytes += schemas.getOrDefault(schemaId, "").length();
+            }
+        }
+        return 0;
     }
 }

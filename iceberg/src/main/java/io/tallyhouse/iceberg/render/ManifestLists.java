@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
@@ -22,6 +23,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.iceberg.CoreInternals;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
@@ -37,6 +40,8 @@ public final class ManifestLists {
     private final Renderings renderings;
     private final Layouts layouts;
     private final AsyncCache<Key, ManifestList> cache;
+    private final Cache<TableId, Lock> turns =
+            Caffeine.newBuilder().weakValues().build();
     private final Semaphore largeRenderings = new Semaphore(LARGE_RENDERINGS, true);
 
     public ManifestLists(Catalog catalog, Renderings renderings, Layouts layouts, long cacheBytes) {
@@ -102,11 +107,32 @@ public final class ManifestLists {
         tryHold(table, snapshotId).ifPresent(now -> of(table, now.getDefinition(), snapshotId));
     }
 
+    /** A table's renderings take turns, or every load during a long first one would start another from scratch. */
     private ManifestList find(TableId table, Definition definition, long snapshotId) {
-        Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
-        if (latest.isPresent() && latest.get().getSnapshotId() == snapshotId) {
-            return read(snapshotId, Renderings.object(table, latest.get()));
+        Lock turn = turns.get(table, _ -> new ReentrantLock(true));
+        if (!turn.tryLock()) {
+            Optional<ManifestList> done =
+                    readIfOf(table, snapshotId, catalog.tables().latestRendering(table, NAME, snapshotId));
+            if (done.isPresent()) {
+                return done.get();
+            }
+            turn.lock();
         }
+        try {
+            Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
+            return readIfOf(table, snapshotId, latest)
+                    .orElseGet(() -> renderFrom(table, definition, snapshotId, latest));
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private Optional<ManifestList> readIfOf(TableId table, long snapshotId, Optional<Rendering> latest) {
+        return latest.filter(rendering -> rendering.getSnapshotId() == snapshotId)
+                .map(rendering -> read(snapshotId, Renderings.object(table, rendering)));
+    }
+
+    private ManifestList renderFrom(TableId table, Definition definition, long snapshotId, Optional<Rendering> latest) {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(table), snapshotId);
         TableLayout layout = layouts.of(table, definition);
         try {
