@@ -24,15 +24,16 @@ record ViewHandlers(Names names, Views views) {
         ObjectNode body = request.json();
         CreateViewRequest view = Request.validated("view", () -> CreateViewRequestParser.fromJson(body));
         TableName name = Bodies.newName(request, body);
-try {
-return afterChange(names.create(request.tenant(), Kind.VIEW, name, id -> Views.first(id, view), request.requestKey()));
-} catch (RequestException refusal) {
-// Java's view builder leaves its checks to the server, and its callers expect the builder's exception.
-if (refusal.failure() == Failure.INVALID && refusal.getCause() instanceof IllegalArgumentException cause) {
-return Response.error(400, "IllegalArgumentException", String.valueOf(cause.getMessage()));
-}
-throw refusal;
-}
+        try {
+            return afterChange(
+                    names.create(request.tenant(), Kind.VIEW, name, id -> Views.first(id, view), request.requestKey()));
+        } catch (RequestException refusal) {
+            // Java's view builder leaves its checks to the server, and its callers expect the builder's exception.
+            if (refusal.failure() == Failure.INVALID && refusal.getCause() instanceof IllegalArgumentException cause) {
+                return Response.error(400, "IllegalArgumentException", String.valueOf(cause.getMessage()));
+            }
+            throw refusal;
+        }
     }
 
     Response load(Request request) {
