@@ -9,6 +9,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.collection.Collector;
 import io.tallyhouse.worker.collection.Sweeper;
 import io.tallyhouse.worker.compaction.Compactor;
+import io.tallyhouse.worker.parquet.Understudies;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -22,8 +23,10 @@ public final class Maintenance implements AutoCloseable {
     private static final int LEASES_PER_SWEEP = 5;
 
     private final List<ChoreLoop> loops;
+    private final Understudies understudies;
 
-    private Maintenance(List<ChoreLoop> loops) {
+    private Maintenance(List<ChoreLoop> loops, Understudies understudies) {
+        this.understudies = understudies;
         this.loops = loops;
     }
 
@@ -33,7 +36,9 @@ public final class Maintenance implements AutoCloseable {
         RateLimiter deletes = RateLimiter.create(settings.get(WorkerSettings.COLLECTION_RATE));
         Collector collector = new Collector(catalog.upkeep(), store, deletes::acquire, metrics);
         Sweeper sweeper = new Sweeper(catalog.upkeep(), store, deletes::acquire, metrics);
-        Compactor compactor = new Compactor(catalog, store, InstantSource.system(), settings, metrics);
+        int compactionThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
+        Understudies understudies = new Understudies(compactionThreads);
+        Compactor compactor = new Compactor(catalog, store, understudies, InstantSource.system(), settings, metrics);
 
         ChoreLoop.Plan collection = new ChoreLoop.Plan(
                 Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, lease, Thread.ofVirtual());
@@ -50,18 +55,21 @@ public final class Maintenance implements AutoCloseable {
         ChoreLoop.Plan compaction = new ChoreLoop.Plan(
                 Chore.COMPACT,
                 compactor::compact,
-                settings.get(WorkerSettings.COMPACTION_THREADS),
+                compactionThreads,
                 lease,
                 Thread.ofPlatform().daemon());
-        return new Maintenance(List.of(
-                ChoreLoop.start(collection, catalog, poll, metrics),
-                ChoreLoop.start(sweeps, catalog, poll, metrics),
-                ChoreLoop.start(compaction, catalog, poll, metrics)));
+        return new Maintenance(
+                List.of(
+                        ChoreLoop.start(collection, catalog, poll, metrics),
+                        ChoreLoop.start(sweeps, catalog, poll, metrics),
+                        ChoreLoop.start(compaction, catalog, poll, metrics)),
+                understudies);
     }
 
     /** Abandons the work in hand, which is as safe as a crash. */
     @Override
     public void close() {
         loops.forEach(ChoreLoop::close);
+        understudies.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker;
 
+import com.google.common.collect.Comparators;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Pin;
@@ -30,7 +31,7 @@ public final class PinnedHead implements AutoCloseable {
         this.pins = pins;
         this.clock = clock;
         this.table = table;
-        this.lease = LEASE;
+        this.lease = Comparators.min(LEASE, pins.longestLife());
         this.renewedAt = clock.instant();
         this.pin = pins.pin(TableRef.byId(table), OptionalLong.empty(), lease);
     }

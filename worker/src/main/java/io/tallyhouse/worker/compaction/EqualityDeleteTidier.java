@@ -22,7 +22,7 @@ import org.apache.iceberg.types.TypeUtil;
  */
 final class EqualityDeleteTidier {
     /** Small enough for {@link EqualityMatcher} to hold one. */
-    private static final Tiers TIERS = new Tiers(4 << 20, 400_000);
+    private static final Tiers TIERS = new Tiers(4 << 20, 200_000);
 
     /** @param firstSequenceNumber that of the oldest delete that applies to the same data files */
     private record Run(long firstSequenceNumber, Set<Integer> equalityIds) {}
@@ -94,7 +94,7 @@ final class EqualityDeleteTidier {
                 ? Pages.files(
                         job.catalog().tables(),
                         job.table(),
-                        FileScan.newBuilder().setSnapshotId(files.snapshotId()))
+                        FileScan.newBuilder().setSnapshotId(job.snapshotId()))
                 : files.data();
         NavigableSet<Long> starts = new TreeSet<>();
         for (FileEntry file : reached) {

@@ -3,16 +3,14 @@ package io.tallyhouse.worker.compaction;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.worker.parquet.HeapBytes;
 import io.tallyhouse.worker.parquet.RowFile;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Types.StructType;
 import org.apache.iceberg.util.StructLikeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns equality deletes into positions. It loads as many keys as its memory allows, reads the key columns of the data
@@ -24,8 +22,7 @@ final class EqualityMatcher {
     /** A lot ends between delete files, so this limits one file. */
     private static final long MAX_BYTES = 256 << 20;
 
-    private static final int BYTES_PER_STRUCT = 96;
-    private static final int BYTES_PER_VALUE = 64;
+    private static final int BYTES_PER_MAP_ENTRY = 96;
 
     /** @param deletedAt the highest sequence number at which each key was deleted */
     private record Keys(Schema columns, StructLikeMap<Long> deletedAt) {}
@@ -59,7 +56,7 @@ final class EqualityMatcher {
         Long sequenceNumber = delete.entry().getDataSequenceNumber();
         delete.forEachRow(keys.columns(), (key, _) -> {
             keys.deletedAt().merge(key, sequenceNumber, Math::max);
-            lotBytes += heapBytes(key);
+            lotBytes += BYTES_PER_MAP_ENTRY + HeapBytes.of(key);
             checkArgument(lotBytes <= MAX_BYTES, "its keys do not fit in memory");
         });
     }
@@ -87,16 +84,5 @@ final class EqualityMatcher {
                 positions.add(position);
             }
         });
-    }
-
-    private static long heapBytes(@Nullable Object value) {
-        if (value instanceof StructLike struct) {
-            long bytes = BYTES_PER_STRUCT;
-            for (int position = 0; position < struct.size(); position++) {
-                bytes += heapBytes(struct.get(position, Object.class));
-            }
-            return bytes;
-        }
-        return BYTES_PER_VALUE + (value instanceof ByteBuffer bytes ? bytes.capacity() : 0L);
     }
 }

@@ -11,6 +11,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.PinnedHead;
 import io.tallyhouse.worker.parquet.RowFile;
 import io.tallyhouse.worker.parquet.RowReader;
+import io.tallyhouse.worker.parquet.Understudies;
 import io.tallyhouse.worker.parquet.UnreadableFileException;
 import java.time.InstantSource;
 import java.util.HashSet;
@@ -24,7 +25,13 @@ final class Job implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
     /** What outlives a job. */
-    record Context(Catalog catalog, ObjectStore store, InstantSource clock, Rejects rejects, MeterRegistry metrics) {}
+    record Context(
+            Catalog catalog,
+            ObjectStore store,
+            Understudies understudies,
+            InstantSource clock,
+            Rejects rejects,
+            MeterRegistry metrics) {}
 
     private final Context context;
     private final TableId table;
@@ -39,7 +46,7 @@ final class Job implements AutoCloseable {
         this.table = table;
         this.layout = layout;
         this.pin = new PinnedHead(context.catalog().pins(), context.clock(), table);
-        this.reader = new RowReader(context.store(), table, layout, this::keepAlive);
+        this.reader = new RowReader(context.store(), table, layout, context.understudies(), this::keepAlive);
     }
 
     Context context() {

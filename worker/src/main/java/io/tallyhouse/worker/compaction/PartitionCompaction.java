@@ -27,12 +27,14 @@ final class PartitionCompaction {
     }
 
     private final Job job;
+    private final PartitionLister lister;
     private final Tiers tiers;
     private final Duration quietAfter;
     private final Instant turnEnds;
 
-    PartitionCompaction(Job job, Tiers tiers, Duration quietAfter, Instant turnEnds) {
+    PartitionCompaction(Job job, PartitionLister lister, Tiers tiers, Duration quietAfter, Instant turnEnds) {
         this.job = job;
+        this.lister = lister;
         this.tiers = tiers;
         this.quietAfter = quietAfter;
         this.turnEnds = turnEnds;
@@ -42,7 +44,7 @@ final class PartitionCompaction {
         if (isTurnOver()) {
             return Outcome.UNFINISHED;
         }
-        PartitionFiles files = PartitionFiles.list(job, id, job.snapshotId(), tiers);
+        PartitionFiles files = lister.list(job, id);
         MergePlan plan = new MergePlan(files, job.rewritable(files.data(), files.deletes()), tiers);
         if (plan.merges(true).isEmpty() && !isTidyingDue(job, files, true)) {
             return Outcome.SETTLED;
@@ -57,7 +59,7 @@ final class PartitionCompaction {
             return outcome;
         }
         try (Job after = job.atHead()) {
-            Outcome tidied = tidyDeletes(after, PartitionFiles.list(after, id, after.snapshotId(), tiers), quiet);
+            Outcome tidied = tidyDeletes(after, lister.list(after, id), quiet);
             return Comparators.max(outcome, tidied);
         }
     }

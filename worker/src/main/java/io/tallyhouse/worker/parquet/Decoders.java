@@ -21,7 +21,8 @@ import org.apache.parquet.schema.MessageType;
 
 /** Works out how to read a file's columns as a schema's, once for all the files of a job that have the same columns. */
 final class Decoders {
-    private static final int MAX_REMEMBERED = 8;
+    /** Few, since each keeps the last pages that it read. */
+    private static final int MAX_REMEMBERED = 4;
 
     /** @param columns those of the file that {@code rows} needs */
     record Decoder(MessageType columns, ParquetValueReader<StructLike> rows) {}
@@ -37,7 +38,7 @@ final class Decoders {
     }
 
     Decoder of(MessageType file, Schema schema, int specId) {
-        if (remembered.size() > MAX_REMEMBERED) {
+        if (remembered.size() >= MAX_REMEMBERED) {
             remembered.clear();
         }
         return remembered.computeIfAbsent(new Shape(file, schema, specId), this::create);

@@ -1,51 +1,30 @@
 package io.tallyhouse.worker.parquet;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.worker.parquet.Decoders.Decoder;
-import java.io.IOException;
-import java.util.Set;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.worker.parquet.proto.Rehearsal;
+import io.tallyhouse.worker.parquet.proto.Rehearsal.Reading;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.parquet.ParquetSchemaUtil;
-import org.apache.iceberg.types.TypeUtil;
-import org.apache.parquet.ParquetReadOptions;
-import org.apache.parquet.column.page.PageReadStore;
-import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.apache.parquet.hadoop.ParquetFileReader;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.schema.MessageType;
 
 /**
  * A tenant's file, which may hold anything. It gives exactly the rows that were committed, in Iceberg's internal types
- * but with strings as bytes, or throws {@link UnreadableFileException}.
+ * but with strings as bytes, or throws {@link UnreadableFileException}. Each reading is first tried by an understudy.
  */
 public final class RowFile {
-    /** A row group is held in memory as stored, and one inflated page of each column beside it. */
-    private static final long MAX_ROW_GROUP_BYTES = 256 << 20;
-
-    private static final long MAX_PAGE_BYTES = 128 << 20;
-    private static final long MAX_INFLATED_BYTES = 1 << 30;
-    private static final int ROWS_PER_KEEP_ALIVE = 4096;
-
-    private interface Reading<T> {
-        T from(ParquetFileReader parquet) throws IOException;
-    }
-
     private final FileEntry entry;
-    private final PageCodecs codecs;
-    private final Decoders decoders;
-    private final Runnable keepAlive;
-    private final StoreInput input;
+    private final TableLayout layout;
+    private final ParquetRows rows;
+    private final Consumer<Rehearsal.Builder> rehearse;
 
-    RowFile(FileEntry entry, StoreInput input, PageCodecs codecs, Decoders decoders, Runnable keepAlive) {
+    RowFile(FileEntry entry, TableLayout layout, ParquetRows rows, Consumer<Rehearsal.Builder> rehearse) {
         this.entry = entry;
-        this.codecs = codecs;
-        this.decoders = decoders;
-        this.keepAlive = keepAlive;
-        this.input = input;
+        this.layout = layout;
+        this.rows = rows;
+        this.rehearse = rehearse;
     }
 
     public FileEntry entry() {
@@ -54,25 +33,11 @@ public final class RowFile {
 
     /** Passes each row and its position. A row that {@code each} throws on also makes the file unreadable. */
     public void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
-        read(parquet -> {
-            Decoder decoder = decoders.of(parquet.getFileMetaData().getSchema(), schema, entry.getSpecId());
-            parquet.setRequestedSchema(decoder.columns());
-            codecs.limitPagesTo(Math.min(
-                    MAX_PAGE_BYTES,
-                    MAX_INFLATED_BYTES / (1 + decoder.columns().getPaths().size())));
-            int position = 0;
-            for (PageReadStore pages = parquet.readNextRowGroup(); pages != null; pages = parquet.readNextRowGroup()) {
-                decoder.rows().setPageSource(pages);
-                for (long left = pages.getRowCount(); left > 0; left--) {
-                    if (position % ROWS_PER_KEEP_ALIVE == 0) {
-                        keepAlive.run();
-                    }
-                    each.accept(decoder.rows().read(null), position++);
-                }
-            }
-            checkArgument(position == entry.getRecordCount(), "it gave %s rows", position);
-            return position;
-        });
+        rehearse.accept(
+                schema.equals(layout.schema())
+                        ? rehearsal(Reading.WHOLE_ROWS)
+                        : rehearsal(Reading.SOME_COLUMNS).setColumnsJson(SchemaParser.toJson(schema)));
+        rows.forEachRow(schema, each);
     }
 
     /**
@@ -80,41 +45,11 @@ public final class RowFile {
      * them, and in their widest types, so that data files from before and after a widening both read as them.
      */
     public Schema equalityColumns() {
-        return read(parquet -> {
-            MessageType file = decoders.withIds(parquet.getFileMetaData().getSchema());
-            Set<Integer> ids = Set.copyOf(entry.getEqualityIdsList());
-            Schema columns = TypeUtil.select(ParquetSchemaUtil.convertAndPrune(file), ids);
-            checkArgument(TypeUtil.getProjectedIds(columns).containsAll(ids), "it lacks an equality column");
-            return RawStrings.in(RawStrings.retype(columns, ColumnTypes::widest));
-        });
+        rehearse.accept(rehearsal(Reading.EQUALITY_COLUMNS));
+        return rows.equalityColumns();
     }
 
-    private <T> T read(Reading<T> reading) {
-        ParquetReadOptions options = ParquetReadOptions.builder(new PlainParquetConfiguration())
-                .withCodecFactory(codecs)
-                .withPageChecksumVerification(true)
-                .withUseHadoopVectoredIo(false)
-                .build();
-        try {
-            checkArgument(entry.getFormat().isEmpty() && entry.getKeyMetadata().isEmpty(), "it is not plain Parquet");
-            try (ParquetFileReader parquet = ParquetFileReader.open(input, options)) {
-                checkFooter(parquet);
-                return reading.from(parquet);
-            }
-        } catch (IOException | RuntimeException | LinkageError | StackOverflowError | OutOfMemoryError problem) {
-            // The errors come of a codec that is not installed, endless nesting, and a length that is a lie.
-            throw UnreadableFileException.blame(entry, problem);
-        }
-    }
-
-    private void checkFooter(ParquetFileReader parquet) {
-        long rows = parquet.getRecordCount();
-        checkArgument(rows == entry.getRecordCount(), "it has %s rows, not %s", rows, entry.getRecordCount());
-        checkArgument(rows <= Integer.MAX_VALUE, "it has %s rows", rows);
-        for (BlockMetaData rowGroup : parquet.getRowGroups()) {
-            long bytes = rowGroup.getCompressedSize();
-            checkArgument(
-                    bytes <= Math.min(MAX_ROW_GROUP_BYTES, input.getLength()), "it has a row group of %s bytes", bytes);
-        }
+    private Rehearsal.Builder rehearsal(Reading reading) {
+        return Rehearsal.newBuilder().setFile(entry).setReading(reading);
     }
 }

@@ -20,12 +20,17 @@ public final class RowReader implements AutoCloseable {
 
     private final ObjectStore store;
     private final TableId table;
+    private final TableLayout layout;
+    private final Understudies understudies;
     private final PageCodecs codecs = new PageCodecs();
     private final Decoders decoders;
     private final Runnable keepAlive;
 
     /** @param keepAlive is called every few milliseconds of reading */
-    public RowReader(ObjectStore store, TableId table, TableLayout layout, Runnable keepAlive) {
+    public RowReader(
+            ObjectStore store, TableId table, TableLayout layout, Understudies understudies, Runnable keepAlive) {
+        this.layout = layout;
+        this.understudies = understudies;
         this.store = store;
         this.table = table;
         this.decoders = new Decoders(layout);
@@ -50,7 +55,12 @@ public final class RowReader implements AutoCloseable {
     private RowFile open(FileEntry file, Optional<StoredObject> found) {
         StoredObject object = found.filter(stored -> stored.writeId() == file.getWriteId())
                 .orElseThrow(() -> Failure.NOT_FOUND.because("the store does not have " + file.getPath()));
-        return new RowFile(file, StoreInput.open(store, object), codecs, decoders, keepAlive);
+        StoreInput input = StoreInput.open(store, object);
+        return new RowFile(
+                file,
+                layout,
+                new ParquetRows(file, input, codecs, decoders, keepAlive),
+                rehearsal -> understudies.rehearse(layout, rehearsal, input, keepAlive));
     }
 
     @Override

@@ -20,7 +20,7 @@ public final class RowWriter {
             TableProperties.PARQUET_COMPRESSION, "zstd",
             TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(32 << 20),
             TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "10",
-            TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "1000");
+            TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "32");
 
     private final OutputFile file;
     private final FileAppender<StructLike> appender;

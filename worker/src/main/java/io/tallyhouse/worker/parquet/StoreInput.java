@@ -15,17 +15,17 @@ final class StoreInput extends DelegatingSeekableInputStream implements InputFil
     private final Source source;
     private final long size;
 
-    private StoreInput(Source source, long size) {
-        super(source);
-        this.source = source;
+    StoreInput(SeekableInputStream stream, String key, long size) {
+        super(new Source(stream, key));
+        this.source = (Source) getStream();
         this.size = size;
     }
 
     /** Fetches the first range, which is all of a small object. */
     static StoreInput open(ObjectStore store, StoredObject object) {
-        Source source = new Source(new StoreInputFile(store, object).newStream(), object.key());
-        source.read();
-        return new StoreInput(source, object.size());
+        StoreInput input = new StoreInput(new StoreInputFile(store, object).newStream(), object.key(), object.size());
+        var _ = input.source.read();
+        return input;
     }
 
     @Override

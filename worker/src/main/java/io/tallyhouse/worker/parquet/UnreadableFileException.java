@@ -8,8 +8,8 @@ import io.tallyhouse.model.catalog.FileEntry;
 public final class UnreadableFileException extends RuntimeException {
     private final transient FileEntry file;
 
-    private UnreadableFileException(FileEntry file, Throwable cause) {
-        super(cause.toString(), cause, false, false);
+    UnreadableFileException(FileEntry file, String reason) {
+        super(reason, null, false, false);
         this.file = file;
     }
 
@@ -20,7 +20,7 @@ public final class UnreadableFileException extends RuntimeException {
                 return (RuntimeException) cause;
             }
         }
-        return new UnreadableFileException(file, problem);
+        return new UnreadableFileException(file, problem.toString());
     }
 
     public FileEntry file() {

@@ -1,0 +1,37 @@
+package io.tallyhouse.worker.parquet;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Map;
+import org.apache.iceberg.StructLike;
+import org.jspecify.annotations.Nullable;
+
+/** Roughly what a value that was read from a {@link RowFile} takes on the heap. */
+public final class HeapBytes {
+    private static final long REFERENCE = 8;
+    private static final long NUMBER = 32;
+    private static final long CONTAINER = 96;
+
+    private HeapBytes() {}
+
+    public static long of(@Nullable Object value) {
+        return switch (value) {
+            case null -> REFERENCE;
+            case Number _ -> NUMBER;
+            case ByteBuffer bytes -> CONTAINER + bytes.capacity();
+            case StructLike struct -> ofFields(struct);
+            case Collection<?> list ->
+                CONTAINER + list.stream().mapToLong(HeapBytes::of).sum();
+            case Map<?, ?> map -> of(map.keySet()) + of(map.values());
+            default -> NUMBER;
+        };
+    }
+
+    private static long ofFields(StructLike struct) {
+        long bytes = CONTAINER;
+        for (int position = 0; position < struct.size(); position++) {
+            bytes += of(struct.get(position, Object.class));
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,87 @@
+package io.tallyhouse.worker;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Inventory;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.catalog.Upkeep.Chore;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.audit.Audit;
+import io.tallyhouse.worker.audit.AuditPage;
+import io.tallyhouse.worker.audit.Problem;
+import io.tallyhouse.worker.collection.Collector;
+import io.tallyhouse.worker.collection.Sweeper;
+import io.tallyhouse.worker.compaction.Compactor;
+import io.tallyhouse.worker.parquet.Understudies;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One worker's jobs, stepped by hand, with every call that they make open to the test. */
+public final class TestWorker {
+    public static final Duration LEASE = Duration.ofMinutes(1);
+
+    /** Shared, since a process takes a second to start. They end with this one. */
+    private static final Understudies UNDERSTUDIES = new Understudies(1000);
+
+    public final Calls calls = new Calls();
+    public final MeterRegistry metrics = new SimpleMeterRegistry();
+    public final Catalog catalog;
+    public final ObjectStore store;
+    public final Collector collector;
+    public final Sweeper sweeper;
+    public final Compactor compactor;
+    public final Audit audit;
+
+    public TestWorker(Catalog real, ObjectStore realStore, InstantSource clock, Settings settings) {
+        catalog = new Catalog(
+                real.shards(),
+                calls.watch(Tables.class, real.tables()),
+                calls.watch(Commits.class, real.commits()),
+                calls.watch(Pins.class, real.pins()),
+                calls.watch(Upkeep.class, real.upkeep()),
+                calls.watch(Inventory.class, real.inventory()));
+        store = calls.watch(ObjectStore.class, realStore);
+        collector = new Collector(catalog.upkeep(), store, _ -> {}, metrics);
+        sweeper = new Sweeper(catalog.upkeep(), store, _ -> {}, metrics);
+        compactor = new Compactor(catalog, store, UNDERSTUDIES, clock, settings, metrics);
+        audit = new Audit(catalog, store, clock);
+    }
+
+    /** Gives each table that is due one turn of the chore, and returns whether there was any. */
+    public boolean step(Chore chore) {
+        boolean any = false;
+        for (int shard : catalog.shards().get()) {
+            for (TableId table : catalog.upkeep().claim(shard, chore, 100, LEASE)) {
+                any = true;
+                switch (chore) {
+                    case COLLECT -> collector.collect(table);
+                    case SWEEP -> sweeper.sweep(table);
+                    case COMPACT -> compactor.compact(table);
+                }
+            }
+        }
+        return any;
+    }
+
+    public List<Problem> problems() {
+        List<Problem> problems = new ArrayList<>();
+        for (String token = ""; token != null; ) {
+            AuditPage page = audit.page(token);
+            problems.addAll(page.problems());
+            token = page.nextPageToken();
+        }
+        return problems;
+    }
+
+    public long counted(String counter, String... tags) {
+        return (long) metrics.counter("tallyhouse." + counter, tags).count();
+    }
+}

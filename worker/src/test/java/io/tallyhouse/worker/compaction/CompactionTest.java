@@ -1,0 +1,261 @@
+package io.tallyhouse.worker.compaction;
+
+import static io.tallyhouse.worker.TestTable.range;
+import static io.tallyhouse.worker.Warehouse.KEEP_HEAD_ONLY;
+import static io.tallyhouse.worker.Warehouse.QUIET;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.worker.TestTable;
+import io.tallyhouse.worker.TestWorker;
+import io.tallyhouse.worker.Warehouse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CompactionTest {
+    private final Warehouse warehouse = new Warehouse();
+    private final TestWorker worker = warehouse.worker;
+    private final TestTable table = warehouse.createTable(KEEP_HEAD_ONLY);
+
+    @Test
+    void mergesSmallFilesUnaskedAndThenRests() {
+        table.appendEach(0, 70);
+        warehouse.maintain();
+
+        assertThat(table.ids()).isEqualTo(range(0, 70));
+        assertThat(table.stored()).hasSize(1).isEqualTo(table.livePaths());
+        assertThat(warehouse.catalog.tables().snapshot(table.ref, 71).getOperation())
+                .isEqualTo(Operation.REPLACE);
+        assertThat(worker.counted("compaction.files", "change", "removed")).isEqualTo(70);
+
+        warehouse.advance(QUIET);
+        warehouse.maintain();
+        AtomicInteger turns = worker.calls.count("after finishCompaction");
+        warehouse.advance(Duration.ofDays(1));
+        warehouse.maintain();
+        assertThat(turns).hasValue(0);
+        assertThat(table.head().getCompactedThrough()).isEqualTo(71);
+    }
+
+    @Test
+    void mergesLeftoversOnceTheirPartitionIsQuietThoughTheTableIsNot() {
+        table.partitionBy("region");
+        LongStream.range(0, 6).forEach(id -> table.append(List.of(table.row(id, "yesterday"))));
+        worker.compactor.compact(table.id);
+        assertThat(table.dataFiles()).hasSize(6);
+
+        warehouse.advance(QUIET);
+        LongStream.range(6, 12).forEach(id -> table.append(List.of(table.row(id, "today"))));
+        warehouse.maintain();
+
+        assertThat(table.dataFiles())
+                .extracting(FileEntry::getRecordCount)
+                .containsExactlyInAnyOrder(6L, 1L, 1L, 1L, 1L, 1L, 1L);
+        assertThat(table.scan(table.head().getSnapshotId()))
+                .allMatch(row -> row.file().getRecordCount() == (row.id() < 6 ? 6 : 1));
+    }
+
+    @Test
+    void readsNothingOfPartitionsThatDidNotChange() {
+        table.partitionBy("region");
+        long fewPartitions = keysReadByATurn();
+        List<FileEntry> elsewhere = LongStream.range(0, 300)
+                .mapToObj(id -> table.writer.data(List.of(table.row(id, "region " + id))))
+                .toList();
+        table.commit(Operation.APPEND, elsewhere, List.of());
+
+        assertThat(keysReadByATurn()).isLessThan(fewPartitions + 20);
+    }
+
+    @Test
+    void readsNoMoreAsAPartitionGathersFullFiles() {
+        long fewFullFiles = keysReadByATurnAfterFullFiles(300);
+
+        assertThat(keysReadByATurnAfterFullFiles(3000)).isLessThan(fewFullFiles + 20);
+        assertThat(table.dataFiles()).hasSize(3300 + 2);
+    }
+
+    private long keysReadByATurnAfterFullFiles(int count) {
+        for (int file = 0; file < count; file++) {
+            table.append(table.writer.bytes(new byte[1], 100_000_000));
+        }
+        return keysReadByATurn();
+    }
+
+    private long keysReadByATurn() {
+        warehouse.advance(QUIET);
+        worker.compactor.compact(table.id);
+        table.appendEach(0, Tiers.FAN_IN);
+        warehouse.collect();
+        warehouse.memory.groups().rows(Warehouse.SHARD).resetCost();
+        worker.compactor.compact(table.id);
+        return warehouse.memory.groups().rows(Warehouse.SHARD).cost().keysRead();
+    }
+
+    @Test
+    void aPartitionThatHasLostAFileHoldsUpNoOtherAndIsNotRetried() {
+        table.partitionBy("region");
+        FileEntry lost = table.appendEach(0, 32).getFirst();
+        LongStream.range(32, 64).forEach(id -> table.append(List.of(table.row(id, "us"))));
+        warehouse.store.deleteAll(List.of(warehouse
+                .store
+                .stat(TablePaths.key(table.id, lost.getPath()))
+                .orElseThrow()
+                .version()));
+        for (int turn = 0; turn < 3; turn++) {
+            warehouse.maintain();
+            warehouse.advance(QUIET);
+        }
+
+        assertThat(table.dataFiles()).hasSize(32 + 1);
+        assertThat(worker.counted("compaction.failed.partitions")).isEqualTo(1);
+    }
+
+    @Test
+    void leavesATableAloneUntilCompactionIsEnabled() {
+        TestTable disabled = warehouse.createTable(Map.of("compaction.enabled", "false"));
+        disabled.appendEach(0, 70);
+        warehouse.maintain();
+        worker.compactor.compact(disabled.id);
+        assertThat(disabled.dataFiles()).hasSize(70);
+
+        disabled.alter(definition -> definition.removeProperties("compaction.enabled"));
+        warehouse.maintain();
+        assertThat(disabled.dataFiles()).hasSize(1);
+    }
+
+    @Test
+    void appendsEveryTenthOfASecondAndAHalfMinuteCompactionBothSucceed() {
+        table.appendEach(0, 20);
+        AtomicLong nextId = new AtomicLong(20);
+        worker.calls.on("after read", () -> {
+            for (int append = 0; append < 15; append++) {
+                warehouse.advance(Duration.ofMillis(100));
+                table.append(nextId.getAndIncrement());
+            }
+            warehouse.memory.tidy();
+        });
+        worker.compactor.compact(table.id);
+
+        assertThat(table.ids()).isEqualTo(range(0, 320));
+        assertThat(table.dataFiles()).hasSize(301);
+    }
+
+    @Test
+    void renewsItsPinWhileTheSnapshotThatItStartedFromExpires() {
+        table.appendEach(0, 4 * 32);
+        AtomicLong nextId = new AtomicLong(128);
+        worker.calls.on("before statAll", () -> {
+            table.append(nextId.getAndIncrement());
+            warehouse.advance(Duration.ofSeconds(40));
+            warehouse.memory.tidy();
+        });
+        worker.compactor.compact(table.id);
+
+        assertThat(table.head().getFloor()).isGreaterThan(128);
+        assertThat(table.dataFiles()).extracting(FileEntry::getRecordCount).contains(128L);
+        assertThat(table.ids()).isEqualTo(range(0, nextId.get()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"after pin", "after files", "after read", "before put", "before commit"})
+    void failsCleanlyIfItStallsWhileItsInputsAreReplacedAndCollected(String moment) {
+        table.appendEach(0, 20);
+        var stalled = worker.calls.once(moment, () -> {
+            table.commit(Operation.OVERWRITE, List.of(table.writer.data(List.of(table.row(99L)))), table.dataFiles());
+            warehouse.advance(Duration.ofHours(1));
+            warehouse.memory.tidy();
+            warehouse.newWorker().collector.collect(table.id);
+        });
+        try {
+            worker.compactor.compact(table.id);
+        } catch (RequestException failed) {
+            assertThat(failed.failure()).isEqualTo(Failure.EXPIRED);
+        }
+        warehouse.collectForDays();
+
+        assertThat(stalled).isTrue();
+        assertThat(table.ids()).containsExactly(99L);
+        assertThat(table.stored()).isEqualTo(table.livePaths());
+        assertThat(worker.counted("compaction.unreadable.files")).isZero();
+    }
+
+    @Test
+    void ofTwoWorkersOnOneTableOneLandsAndTheOtherTakesItsOutputBack() {
+        table.appendEach(0, 20);
+        worker.calls.once("before commit", () -> warehouse.newWorker().compactor.compact(table.id));
+        worker.compactor.compact(table.id);
+        warehouse.collect();
+
+        assertThat(table.ids()).isEqualTo(range(0, 20));
+        assertThat(table.stored()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void lostRepliesToItsCommitLoseNoFile(int lost) {
+        table.appendEach(0, 20);
+        AtomicInteger replies = new AtomicInteger();
+        worker.calls.on("after commit", () -> {
+            if (replies.incrementAndGet() <= lost) {
+                throw Failure.UNKNOWN.because("the reply was lost");
+            }
+        });
+        if (lost == 1) {
+            worker.compactor.compact(table.id);
+        } else {
+            assertThatThrownBy(() -> worker.compactor.compact(table.id)).hasMessage("the reply was lost");
+        }
+        warehouse.collectForDays();
+
+        assertThat(table.head().getSnapshotId()).isEqualTo(21);
+        assertThat(table.ids()).isEqualTo(range(0, 20));
+    }
+
+    @Test
+    void aWorkerStoppedAtAnyStepIsMadeGoodByTheNextTurn() {
+        int step = 0;
+        while (stopAtStep(++step)) {
+            assertThat(step).isLessThan(500);
+        }
+        assertThat(step).isGreaterThan(30);
+    }
+
+    private boolean stopAtStep(int step) {
+        TestTable stopped = warehouse.createTable(KEEP_HEAD_ONLY);
+        stopped.appendEach(0, 4);
+        stopped.deleteIds(3);
+        warehouse.advance(QUIET);
+        TestWorker dying = warehouse.newWorker();
+        AtomicInteger events = new AtomicInteger();
+        dying.calls.onAny(_ -> {
+            if (events.incrementAndGet() >= step) {
+                throw Failure.UNAVAILABLE.because("stopped");
+            }
+        });
+        try {
+            dying.compactor.compact(stopped.id);
+        } catch (RequestException failed) {
+            assertThat(failed).hasMessageEndingWith("stopped");
+        }
+        worker.compactor.compact(stopped.id);
+        warehouse.collectForDays();
+
+        assertThat(dying.counted("compaction.unreadable.files")).isZero();
+        assertThat(stopped.ids()).as("after step %d", step).isEqualTo(range(0, 3));
+        assertThat(stopped.stored()).as("after step %d", step).hasSize(1);
+        return events.get() >= step;
+    }
+}

@@ -1,0 +1,137 @@
+package io.tallyhouse.worker.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.worker.StockReader.Row;
+import io.tallyhouse.worker.TestTable;
+import io.tallyhouse.worker.TestWorker;
+import io.tallyhouse.worker.Warehouse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random writes, deletes and restores, also in the middle of compactions, against a plain list of the rows. */
+class RandomEditsTest {
+    private static final Schema SCHEMA = new Schema(
+            TestTable.EVENTS.findField(1),
+            TestTable.EVENTS.findField(2),
+            Types.NestedField.optional(3, "user", Types.LongType.get()));
+    private static final Schema USER = SCHEMA.select("user");
+    private static final int USERS = 30;
+    private static final int STEPS = 80;
+
+    /** @param partition empty before the table is partitioned */
+    private record Event(long id, long user, String partition) {}
+
+    private final Warehouse warehouse = new Warehouse(new Settings(Map.of("compaction.target-file-bytes", "2600")));
+    private final TestTable table = warehouse.createTable(SCHEMA, PartitionSpec.unpartitioned(), Map.of());
+    private final TreeMap<Long, List<Event>> eventsBySnapshot = new TreeMap<>();
+    private List<Event> events = new ArrayList<>();
+    private Random random;
+    private long nextId;
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void compactionNeverChangesTheRows(long seed) {
+        random = new Random(seed * 7919);
+        TestWorker interrupted = warehouse.worker;
+        TestWorker rival = warehouse.newWorker();
+        interrupted.calls.onAny(event -> {
+            if (List.of("after pin", "before put", "before commit").contains(event) && random.nextInt(3) == 0) {
+                if (random.nextInt(6) == 0) {
+                    rival.compactor.compact(table.id);
+                } else {
+                    edit();
+                }
+            }
+        });
+        for (int step = 0; step < STEPS; step++) {
+            edit();
+            if (step == STEPS / 2 && seed % 2 == 0) {
+                table.partitionBy("region");
+            }
+            if (random.nextInt(8) == 0) {
+                warehouse.advance(random.nextBoolean() ? Warehouse.QUIET : TestWorker.LEASE);
+                interrupted.compactor.compact(table.id);
+                assertThat(table.ids())
+                        .as("step %d", step)
+                        .isEqualTo(events.stream().map(Event::id).sorted().toList());
+            }
+        }
+
+        assertThat(interrupted.counted("compaction.commits", "outcome", "landed"))
+                .isPositive();
+        assertThat(interrupted.counted("compaction.unreadable.files")).isZero();
+        assertThat(interrupted.counted("compaction.failed.partitions") + rival.counted("compaction.failed.partitions"))
+                .isZero();
+        assertThat(interrupted.problems()).isEmpty();
+    }
+
+    private void edit() {
+        switch (events.isEmpty() ? 0 : random.nextInt(16)) {
+            case 1, 2 -> deleteUser(false);
+            case 3, 4 -> deleteUser(true);
+            case 5, 6, 7 -> deletePositions();
+            case 8 -> restore();
+            default -> append();
+        }
+        eventsBySnapshot.put(table.head().getSnapshotId(), List.copyOf(events));
+    }
+
+    private void append() {
+        String region = random.nextBoolean() ? "eu" : "us";
+        List<Record> rows = new ArrayList<>();
+        for (int count = random.nextInt(10) == 0 ? 300 : 1 + random.nextInt(4); count > 0; count--) {
+            Event event =
+                    new Event(nextId++, random.nextInt(USERS), table.head().getSpecId() == 0 ? "" : region);
+            events.add(event);
+            rows.add(TestTable.record(SCHEMA.asStruct(), event.id(), region, event.user()));
+        }
+        table.append(rows);
+    }
+
+    private void deleteUser(boolean inOnePartition) {
+        Event victim = events.get(random.nextInt(events.size()));
+        FileEntry deletes =
+                table.writer.equalityDeletes(USER, List.of(TestTable.record(USER.asStruct(), victim.user())));
+        boolean everywhere = !inOnePartition || victim.partition().isEmpty();
+        table.delete(everywhere ? deletes : table.writer.inPartition(victim.partition(), deletes));
+        events.removeIf(event -> event.user() == victim.user()
+                && (everywhere || event.partition().equals(victim.partition())));
+    }
+
+    private void deletePositions() {
+        List<Row> rows = table.scan(table.head().getSnapshotId());
+        Row first = rows.get(random.nextInt(rows.size()));
+        boolean referenced = random.nextBoolean();
+        List<Row> victims = rows.stream()
+                .filter(row -> referenced
+                        ? row.file().equals(first.file())
+                        : PartitionFiles.partitionOf(row.file()).equals(PartitionFiles.partitionOf(first.file())))
+                .filter(row -> row.id() == first.id() || random.nextInt(20) == 0)
+                .toList();
+        table.delete(table.writer.positionDeletes(victims, referenced));
+        victims.forEach(row -> events.removeIf(event -> event.id() == row.id()));
+    }
+
+    private void restore() {
+        long snapshotId = Math.max(1, table.head().getSnapshotId() - random.nextInt(6));
+        warehouse.catalog.commits().restore(table.ref, snapshotId, List.of());
+        events = new ArrayList<>(eventsBySnapshot.floorEntry(snapshotId).getValue());
+    }
+}
