@@ -114,6 +114,7 @@ class UpAndDownIT {
     @Test
     void aMistypedSettingStartsNothing() throws IOException {
         fail("the nearest is 'pin.max-seconds'", "up", "--dir", directory, "--set", "pin.max-second=5");
+        fail("there is no TLS", "up", "--dir", directory, "--set", "listen.host=0.0.0.0");
         fail("there is no cluster in", "down", "--dir", directory);
     }
 

@@ -19,6 +19,9 @@ public final class ConfigFile {
     private ConfigFile() {}
 
     public static Map<String, String> read(Path file) throws IOException {
+        if (!Files.exists(file) || Files.isDirectory(file)) {
+            throw new IOException("there is no configuration file " + file);
+        }
         Map<String, String> lines = new TreeMap<>();
         Properties collector = new Properties() {
             @Override

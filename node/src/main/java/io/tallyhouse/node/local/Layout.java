@@ -80,7 +80,7 @@ record Layout(Path directory) {
             }
             lines.putAll(placement);
             lines.putAll(settings);
-            var _ = new NodeConfig(file, lines);
+            var _ = new NodeConfig(file, lines).httpListenAddress();
             files.put(file, lines);
         }
         for (var file : files.entrySet()) {

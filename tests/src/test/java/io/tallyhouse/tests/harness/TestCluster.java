@@ -33,12 +33,14 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TestCluster implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
     public static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    // These nodes live for seconds, several clusters at once, so the optimizing compiler would never pay for itself.
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    // Where there are cores to spare, the nodes run the optimizing compiler as they do in production: it has had bugs.
     private static final List<String> JVM_OPTIONS = List.of(
             "-Xms128m",
             "-Xmx1g",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
+            "-XX:TieredStopAtLevel=" + (CORES < 8 ? 1 : 4),
+            "-XX:ActiveProcessorCount=" + Math.min(4, CORES));
 
     private final int size;
     private final Map<String, String> settings = new HashMap<>();
