@@ -1,6 +1,7 @@
 package io.tallyhouse.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallyhouse.bench.load.ScratchCluster;
 import io.tallyhouse.bench.load.Target;
@@ -27,6 +28,8 @@ import picocli.CommandLine.Spec;
 /** What all benchmarks share: the cluster to run on, and the report's way out. Exits with 1 if a check fails. */
 abstract class Benchmark implements Callable<Integer> {
     static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    private static final long GENERATOR_HEAP_BYTES = 4L << 30;
 
     /** Written as JSON, and summed up for the terminal. */
     interface Report {
@@ -78,6 +81,12 @@ abstract class Benchmark implements Callable<Integer> {
                         Objects.requireNonNull(jsonFile.toAbsolutePath().getParent()))) {
             throw new IOException("cannot write " + jsonFile);
         }
+        // Left alone, the collector fills a quarter of the machine's memory, which the nodes' page cache needs.
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .setVMOption(
+                        "SoftMaxHeapSize",
+                        Long.toString(Math.min(
+                                GENERATOR_HEAP_BYTES, Runtime.getRuntime().maxMemory())));
         try (Target target = open()) {
             Report report = run(target, workload);
             report.print(spec.commandLine().getOut());

@@ -38,13 +38,15 @@ final class CleanupBench extends Benchmark {
     private static final int BACKLOG_TENANTS = 8;
     private static final int BACKLOG_TABLES = 240;
     private static final int FILES_PER_COMMIT = 100;
-    private static final int FILLING_SECONDS = 10;
     private static final int PEAK_RATE = Workload.peakRateFor(CORES);
 
     @Mixin
     LoadOptions load;
 
-    @Option(names = "--snapshots", paramLabel = "N", description = "Snapshots to expire (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--snapshots",
+            paramLabel = "N",
+            description = "About how many snapshots to expire (default: ${DEFAULT-VALUE}).")
     int snapshots = 100 * PEAK_RATE;
 
     @Option(
@@ -142,24 +144,9 @@ final class CleanupBench extends Benchmark {
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        int fillingRate = Math.ceilDiv(objects, FILES_PER_COMMIT * FILLING_SECONDS);
-        Workload filling = new Workload(
-                fillingRate,
-                FILLING_SECONDS,
-                0,
-                BACKLOG_TENANTS,
-                BACKLOG_TABLES,
-                0,
-                2,
-                2,
-                FILES_PER_COMMIT,
-                0,
-                1,
-                0,
-                86_400,
-                workload.seed());
-        Backlog expiring = SnapshotBacklog.build(target, filling, snapshots);
-        Backlog garbage = ObjectBacklog.build(target, filling);
+        Backlog expiring = SnapshotBacklog.build(target, filling(snapshots, 0));
+        Backlog garbage =
+                ObjectBacklog.build(target, filling(Math.ceilDiv(objects, FILES_PER_COMMIT), FILES_PER_COMMIT));
         // The other tables make no garbage of their own, which would count as progress.
         Map<String, String> properties =
                 Map.of("compaction.enabled", "false", "history.expire.max-snapshots-to-keep", "1000000000");
@@ -180,5 +167,10 @@ final class CleanupBench extends Benchmark {
                 .map(clearing -> Phase.of(clearing, run.writers().commitTimes(), quietNanos))
                 .toList();
         return new CleanupReport(writers, run.check(0), phases.getFirst(), phases.getLast());
+    }
+
+    private Workload filling(int commits, int filesPerCommit) {
+        return new Workload(
+                commits, 1, 0, BACKLOG_TENANTS, BACKLOG_TABLES, 0, 2, 2, filesPerCommit, 0, 1, 0, 86_400, load.seed);
     }
 }

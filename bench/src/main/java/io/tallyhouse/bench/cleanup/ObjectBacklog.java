@@ -3,7 +3,6 @@ package io.tallyhouse.bench.cleanup;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Metrics;
 import io.tallyhouse.bench.load.Parallel;
-import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.TimedRun;
 import io.tallyhouse.bench.load.Workload;
@@ -13,14 +12,11 @@ import java.util.Map;
 
 /** Uploaded and committed files, which become garbage when their tables are dropped. */
 public record ObjectBacklog(Target target, Fleet fleet, long size) implements Backlog {
-    public static ObjectBacklog build(Target target, Workload workload) throws InterruptedException {
+    public static ObjectBacklog build(Target target, Workload workload) {
         TimedRun run = TimedRun.prepare(
                 target, workload, Map.of("compaction.enabled", "false"), new Writers.Style(false, false));
-        run.writers().run(RunClock.startingSoon(workload));
-        long files = run.fleet().tables().stream()
-                .mapToLong(member -> member.table().head().totalDataFiles())
-                .sum();
-        return new ObjectBacklog(target, run.fleet(), files);
+        run.writers().fill(workload.tenants());
+        return new ObjectBacklog(target, run.fleet(), run.plan().files());
     }
 
     @Override

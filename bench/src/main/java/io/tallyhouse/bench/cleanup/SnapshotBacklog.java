@@ -4,26 +4,26 @@ import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Metrics;
 import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.TimedRun;
 import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.bench.load.Writers;
 import io.tallyhouse.client.Admin;
-import io.tallyhouse.client.Commit;
-import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Snapshots that add no file, each with a request key. They expire when their tenants' retention is cut. */
 public record SnapshotBacklog(Target target, Fleet fleet, long size) implements Backlog {
-    public static SnapshotBacklog build(Target target, Workload shape, int snapshots) {
-        Fleet fleet = Fleet.create(target, shape, Map.of());
-        int tables = fleet.tables().size();
-        // Each table keeps its head.
-        SnapshotBacklog backlog = new SnapshotBacklog(target, fleet, snapshots);
+    public static SnapshotBacklog build(Target target, Workload workload) {
+        TimedRun run = TimedRun.prepare(target, workload, Map.of(), new Writers.Style(false, false));
+        // Each table that has a snapshot keeps one.
+        long heads = IntStream.range(0, run.plan().commits())
+                .map(index -> run.plan().commit(index).table())
+                .distinct()
+                .count();
+        SnapshotBacklog backlog =
+                new SnapshotBacklog(target, run.fleet(), run.plan().commits() - heads);
         backlog.keep(Integer.MAX_VALUE);
-        Parallel.forEach(
-                "Making snapshots",
-                snapshots + tables,
-                2 * Parallel.callers(),
-                target.progress(),
-                index -> fleet.tables().get(index % tables).table().commit(Commit.append(List.of())));
+        run.writers().fill(4 * Parallel.callers());
         return backlog;
     }
 

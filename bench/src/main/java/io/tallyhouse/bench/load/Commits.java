@@ -8,12 +8,10 @@ import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.http.RawRequest;
 import io.tallyhouse.bench.http.Reply;
 import java.net.URI;
-import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /** Sends a plan's commits through HTTP, each with its tenant's token and its own request key. */
 final class Commits {
@@ -34,13 +32,12 @@ final class Commits {
         this.viaAnyNode = viaAnyNode;
     }
 
-    /** The same commit and start always make the same request, so calling again is a resend. */
-    CompletableFuture<Reply> send(int index, Instant runStart) {
+    /** The same commit and key time always make the same request, so calling again is a resend. */
+    CompletableFuture<Reply> send(int index, long keyTimeMs) {
         Plan.Entry commit = plan.commit(index);
         Fleet.Member member = fleet.tables().get(commit.table());
         URI node = viaAnyNode ? leaders.any() : leaders.of(member.shard());
-        long dueMs = runStart.toEpochMilli() + TimeUnit.NANOSECONDS.toMillis(commit.dueNanos());
-        return driver.send(node, () -> request(node, member, commit, key(dueMs, index)))
+        return driver.send(node, () -> request(node, member, commit, key(keyTimeMs, index)))
                 .thenApply(reply -> {
                     leaders.learn(member.shard(), node, reply);
                     return reply;
@@ -54,14 +51,13 @@ final class Commits {
                 .append("\",\"operation\":\"append\",\"add-files\":[");
         for (int ordinal = 0; ordinal < commit.files(); ordinal++) {
             EventFile file = plan.file(commit, ordinal);
-            file.describe(json, member.table().location(), uploads.sizeBytes(file));
-            json.append(ordinal + 1 < commit.files() ? "," : "]}");
+            file.describe(json.append(ordinal == 0 ? "" : ","), member.table().location(), uploads.sizeBytes(file));
         }
         return new RawRequest("POST", member.commitPath())
                 .to(node, member.tenant().token())
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", key)
-                .body(json.toString().getBytes(US_ASCII));
+                .body(json.append("]}").toString().getBytes(US_ASCII));
     }
 
     /** A UUIDv7, whose other bits look as random as a real writer's. */

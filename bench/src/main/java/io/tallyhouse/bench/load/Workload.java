@@ -38,12 +38,15 @@ public record Workload(
         Preconditions.checkArgument(warmUpSeconds >= 0 && tickMs >= 0, "the warm-up and the tick cannot be negative");
         Preconditions.checkArgument(tenants > 0 && tables >= tenants, "there must be a tenant, and a table for each");
         Preconditions.checkArgument(minColumns >= 2 && maxColumns >= minColumns, "a table needs at least 2 columns");
-        Preconditions.checkArgument(filesPerCommit > 0 && rowsPerFile > 0, "a commit needs a file, and a file a row");
+        Preconditions.checkArgument(
+                filesPerCommit >= 0 && rowsPerFile > 0, "files cannot be negative, and each needs a row");
         Preconditions.checkArgument(
                 skew >= 0 && largeShare >= 0 && largeShare <= 1, "the skew or the share is out of range");
         Preconditions.checkArgument(daySeconds > 0, "a day must last");
-        double files = rate * ((double) seconds + warmUpSeconds) * (filesPerCommit + largeShare * LARGE_COMMIT_FILES);
-        Preconditions.checkArgument(files <= MAX_FILES, "a run can have at most %s files", MAX_FILES);
+        double files = rate
+                * ((double) seconds + warmUpSeconds)
+                * (Math.max(1, filesPerCommit) + largeShare * LARGE_COMMIT_FILES);
+        Preconditions.checkArgument(files <= MAX_FILES, "a run can have at most %s commits or files", MAX_FILES);
     }
 
     /** What a machine can be expected to hold, with the cluster and the generator both on it. */

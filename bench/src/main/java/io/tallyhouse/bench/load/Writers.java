@@ -3,8 +3,10 @@ package io.tallyhouse.bench.load;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +16,8 @@ import java.util.stream.IntStream;
 
 /** Runs a plan in an open loop: each commit starts when it is due, however many are still waiting for an answer. */
 public final class Writers {
-    private static final Duration SETTLE_LIMIT = Duration.ofMinutes(1);
-    private static final Duration SETTLE_PAUSE = Duration.ofMillis(250);
+    private static final Duration RESEND_LIMIT = Duration.ofMinutes(1);
+    private static final Duration RESEND_PAUSE = Duration.ofMillis(250);
 
     /**
      * @param liveUploads each commit's files are uploaded when it is due, and it is sent once they are stored
@@ -52,7 +54,7 @@ public final class Writers {
 
     /** Uploads every file as fast as the store takes them, unless uploads are live. */
     public void prepare() {
-        if (style.liveUploads()) {
+        if (style.liveUploads() || plan.files() == 0) {
             return;
         }
         Parallel.forEach(
@@ -82,6 +84,17 @@ public final class Writers {
             throw new IllegalStateException("the generator failed", failure.get());
         }
         settle(clock);
+    }
+
+    /** In place of {@link #run}, to build up a catalog: lands every commit, as fast as the cluster takes them. */
+    public void fill(int atOnce) {
+        Parallel.forEach("Committing", plan.commits(), atOnce, target.progress(), index -> {
+            Instant now = Instant.now();
+            Reply reply = insist(index, now.toEpochMilli(), now.plus(RESEND_LIMIT));
+            if (!reply.isSuccess()) {
+                throw Failure.UNAVAILABLE.because("a commit kept failing: " + reply.kind() + " " + reply.text());
+            }
+        });
     }
 
     public Ledger ledger() {
@@ -133,7 +146,7 @@ public final class Writers {
     }
 
     private CompletableFuture<Void> commit(int index, long intendedNanos, RunClock clock) {
-        return commits.send(index, clock.start()).thenAccept(reply -> {
+        return commits.send(index, keyTimeMs(index, clock)).thenAccept(reply -> {
             commitTimes.record(index, reply.isSuccess(), intendedNanos);
             ledger.record(index, reply);
             if (!reply.isSuccess()) {
@@ -146,20 +159,31 @@ public final class Writers {
     private void settle(RunClock clock) {
         int[] unknown =
                 IntStream.range(0, plan.commits()).filter(ledger::isUnknown).toArray();
-        if (unknown.length == 0) {
-            return;
+        if (unknown.length > 0) {
+            Instant deadline = Instant.now().plus(RESEND_LIMIT);
+            Parallel.forEach(
+                    "Resending commits of unknown outcome",
+                    unknown.length,
+                    Parallel.callers(),
+                    target.progress(),
+                    at -> insist(unknown[at], keyTimeMs(unknown[at], clock), deadline));
         }
-        long deadlineNanos = System.nanoTime() + SETTLE_LIMIT.toNanos();
-        Parallel.forEach(
-                "Resending commits of unknown outcome", unknown.length, Parallel.callers(), target.progress(), at -> {
-                    while (ledger.isUnknown(unknown[at]) && System.nanoTime() - deadlineNanos < 0) {
-                        Reply reply = Futures.await(commits.send(unknown[at], clock.start()));
-                        ledger.record(unknown[at], reply);
-                        if (!reply.isSuccess()) {
-                            Uninterruptibles.sleepUninterruptibly(SETTLE_PAUSE);
-                        }
-                    }
-                });
+    }
+
+    /** Returns the last reply. */
+    private Reply insist(int index, long keyTimeMs, Instant deadline) {
+        while (true) {
+            Reply reply = Futures.await(commits.send(index, keyTimeMs));
+            ledger.record(index, reply);
+            if (reply.isSuccess() || Instant.now().isAfter(deadline)) {
+                return reply;
+            }
+            Uninterruptibles.sleepUninterruptibly(RESEND_PAUSE);
+        }
+    }
+
+    private long keyTimeMs(int index, RunClock clock) {
+        return clock.start().plusNanos(plan.commit(index).dueNanos()).toEpochMilli();
     }
 
     private Table table(Plan.Entry commit) {
