@@ -4,17 +4,18 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,7 @@ final class Attempts {
     private final long startNanos = System.nanoTime();
     private final long totalNanos;
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    private final Map<Integer, Future<?>> open = new HashMap<>();
+    private final Map<Integer, Thread> open = new HashMap<>();
     private int latest;
     private URI node;
     private long silenceNanos;
@@ -76,7 +77,7 @@ final class Attempts {
             Thread.currentThread().interrupt();
             throw giveUp("interrupted");
         } finally {
-            open.values().forEach(attempt -> attempt.cancel(true));
+            open.values().forEach(Thread::interrupt);
         }
     }
 
@@ -96,13 +97,20 @@ final class Attempts {
         send();
     }
 
+    /** Not {@code sendAsync}, which answers on the common pool: callers in a parallel stream would block all of that. */
     private void send() {
         URI target = node;
-        var attempt = http.sendAsync(exchange.request().apply(target), HttpResponse.BodyHandlers.ofByteArray());
+        HttpRequest request = exchange.request().apply(target);
         int number = ++latest;
-        open.put(number, attempt);
         nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : elapsedNanos() + silenceNanos;
-        var _ = attempt.whenComplete((reply, error) -> answers.add(new Answer(number, target, reply, error)));
+        open.put(number, Thread.startVirtualThread(() -> {
+            try {
+                answers.add(
+                        new Answer(number, target, http.send(request, HttpResponse.BodyHandlers.ofByteArray()), null));
+            } catch (IOException | InterruptedException | RuntimeException failed) {
+                answers.add(new Answer(number, target, null, failed));
+            }
+        }));
     }
 
     /** Returns a success, throws a final failure, or sets the time of the next attempt. */

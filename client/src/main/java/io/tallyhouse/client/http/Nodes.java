@@ -1,6 +1,7 @@
 package io.tallyhouse.client.http;
 
 import io.tallyhouse.model.Failure;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -88,9 +89,14 @@ public final class Nodes implements AutoCloseable {
         HttpRequest health = HttpRequest.newBuilder(node.resolve("/health"))
                 .timeout(PROBE_INTERVAL)
                 .build();
-        var _ = http.sendAsync(health, HttpResponse.BodyHandlers.discarding()).thenAccept(reply -> {
-            if (reply.statusCode() < Failure.UNAVAILABLE.httpStatus()) {
-                trust(node);
+        Thread.startVirtualThread(() -> {
+            try {
+                if (http.send(health, HttpResponse.BodyHandlers.discarding()).statusCode()
+                        < Failure.UNAVAILABLE.httpStatus()) {
+                    trust(node);
+                }
+            } catch (IOException | InterruptedException stillUnwell) {
+                suspect(node);
             }
         });
     }

@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +169,26 @@ class RestTest {
 
         String token = rest.token();
         await().until(() -> !rest.token().equals(token));
+    }
+
+    @Test
+    void callsFinishWhileEveryThreadOfTheCommonPoolIsBlocked() throws Exception {
+        Rest rest = rest(new Timeouts(NEVER_SILENT, Duration.ofSeconds(20)), node(OK));
+        int threads = ForkJoinPool.getCommonPoolParallelism();
+        CountDownLatch blocked = new CountDownLatch(threads);
+        Semaphore done = new Semaphore(0);
+        for (int thread = 0; thread < threads; thread++) {
+            ForkJoinPool.commonPool().execute(() -> {
+                blocked.countDown();
+                done.acquireUninterruptibly();
+            });
+        }
+        blocked.await();
+        try {
+            assertThat(post(rest, Resend.WITH_KEY)).isEqualTo(7);
+        } finally {
+            done.release(threads);
+        }
     }
 
     @Test
