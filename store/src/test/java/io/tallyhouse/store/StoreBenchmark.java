@@ -52,7 +52,7 @@ import java.util.stream.Stream;
 
 /**
  * Times the store alone: three holders in this process, with real sockets and disks and default settings. Arguments:
- * an empty directory, the number of small objects, and the MiB of the large one.
+ * an empty directory, the number of small objects, and the MiB of the large one; zero skips either.
  */
 final class StoreBenchmark {
     private static final List<String> NODES = List.of("a", "b", "c");
@@ -85,6 +85,16 @@ final class StoreBenchmark {
         for (String node : NODES) {
             start(node);
         }
+        NODES.forEach(node -> awaitZero(node, "store.recovering"));
+        if (count > 0) {
+            useSmall(count);
+        }
+        if (largeBytes > 0) {
+            streamLarge(largeBytes);
+        }
+    }
+
+    private void useSmall(int count) throws IOException {
         deleteAll("warm-up: delete", putAll("warm-up: put", count / 4, 256));
         List<StoredObject> objects = new ArrayList<>(putAll("put, 1 writer", 2_000, 1));
         for (int writers : new int[] {64, 256, 1_024}) {
@@ -104,7 +114,6 @@ final class StoreBenchmark {
         timed("empty disk: refill", objects.size(), () -> awaitZero("c", "store.copies.wanted"));
         deleteAll("delete", objects);
         timed("purge", objects.size(), () -> NODES.forEach(node -> awaitZero(node, "store.tombstones")));
-        streamLarge(largeBytes);
     }
 
     private List<StoredObject> putAll(String name, int count, int writers) {
