@@ -152,6 +152,19 @@ class FailoverTest {
     }
 
     @Test
+    void aCommandThatArrivesDuringAReadNeedsNoHeartbeatToTravel() throws IOException {
+        cluster.node("c").crash();
+        try (Load load = new Load(cluster, "a", "b")) {
+            load.awaitMore(10);
+            cluster.node("a").platform.dropsTimers = true;
+            load.awaitMore(1000);
+
+            assertThat(load.failures()).isZero();
+            assertThat(cluster.node("b").count("elections")).isZero();
+        }
+    }
+
+    @Test
     void leadershipIsNotHandedToANodeThatIsDown() throws IOException {
         cluster.node("c").crash();
 

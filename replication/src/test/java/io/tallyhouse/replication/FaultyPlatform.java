@@ -48,6 +48,7 @@ final class FaultyPlatform implements Platform {
     final Gate loops = new Gate();
     final Gate syncs = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
+    volatile boolean dropsTimers;
     private final Platform real;
 
     FaultyPlatform(Settings settings) {
@@ -65,7 +66,9 @@ final class FaultyPlatform implements Platform {
 
             @Override
             public void schedule(Runnable task, Duration delay) {
-                loop.schedule(loops.guard(task), delay);
+                if (!dropsTimers) {
+                    loop.schedule(loops.guard(task), delay);
+                }
             }
         };
     }

@@ -41,11 +41,28 @@ final class Inbox {
         if (message != null) {
             node.handle(message);
         }
+        if (envelope.hasAppendedThrough()) {
+            sendWaitingEntries(sender);
+        }
     }
 
     /** A log below the floor may lack an entry that this replica acknowledged and then forgot. */
     boolean reachesFloor(LogPoint last) {
         return LogPoints.ORDER.compare(last, context.log().state().getFloor()) >= 0;
+    }
+
+    /** After the answer to a read's empty append, MicroRaft would leave them until the next heartbeat. */
+    private void sendWaitingEntries(RaftEndpoint sender) {
+        FollowerState follower = follower(sender);
+        if (follower != null && follower.nextIndex() <= node.state().log().lastLogOrSnapshotIndex()) {
+            node.sendAppendEntriesRequest(sender);
+        }
+    }
+
+    /** Null unless this replica leads, and the sender is a member. */
+    private @Nullable FollowerState follower(RaftEndpoint sender) {
+        LeaderState leadership = node.state().leaderState();
+        return leadership == null ? null : leadership.getFollowerStateOrNull(sender);
     }
 
     private @Nullable RaftMessage decode(RaftEndpoint sender, Envelope envelope) {
@@ -157,8 +174,7 @@ final class Inbox {
      * above where the follower asks to resume, even if an old disk took that back, and returns the index to expect.
      */
     private long rewind(RaftEndpoint sender, Envelope envelope) {
-        LeaderState leadership = node.state().leaderState();
-        FollowerState follower = leadership == null ? null : leadership.getFollowerStateOrNull(sender);
+        FollowerState follower = follower(sender);
         Mismatch mismatch = envelope.getMismatch();
         if (follower == null
                 || envelope.getTerm() != node.state().term()
