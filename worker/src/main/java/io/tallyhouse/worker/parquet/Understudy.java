@@ -24,10 +24,10 @@ final class Understudy {
     static Understudy start(long heapBytes) {
         ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xms16m",
+                        "-Xms48m",
+                        "-Xmn24m",
                         "-Xmx" + heapBytes,
                         "-XX:+UseSerialGC",
-                        "-XX:NewRatio=7",
                         "-XX:ActiveProcessorCount=2",
                         "-XX:-UsePerfData",
                         // Standard output carries the cues, so the JVM must keep off it.
