@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.collection;
 
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.TableId;
@@ -8,13 +9,17 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
 
 /**
  * Deletes the objects that the catalog has doomed. It keeps no state: a row outlives its object, so whoever comes after
  * a crash deletes again, and a delete names one write, so a late one cannot hit a newer object of that key.
  */
 public final class Collector {
-    private static final int OBJECTS_PER_TURN = 1000;
+    private static final int OBJECTS_PER_BATCH = 1024;
+
+    /** A batch mostly waits for disks. More at once would queue ahead of the shard's commits. */
+    private static final int BATCHES_AT_ONCE = 3;
 
     private final Upkeep upkeep;
     private final ObjectStore store;
@@ -29,15 +34,24 @@ public final class Collector {
         this.deleted = metrics.counter("tallyhouse.collection.deleted.objects", "kind", "doomed");
     }
 
-    /** Deletes one batch, and returns whether there may be more. */
+    /** Deletes a few thousand objects at most, and returns whether there may be more. */
     public boolean collect(TableId table) {
-        List<ObjectVersion> doomed = upkeep.doomed(table, OBJECTS_PER_TURN);
-        if (!doomed.isEmpty()) {
-            pace.accept(doomed.size());
-            store.deleteAll(doomed);
+        List<ObjectVersion> doomed = upkeep.doomed(table, BATCHES_AT_ONCE * OBJECTS_PER_BATCH);
+        if (doomed.isEmpty()) {
+            upkeep.forget(table, doomed);
+            return false;
         }
-        upkeep.forget(table, doomed);
-        deleted.increment(doomed.size());
-        return doomed.size() == OBJECTS_PER_TURN;
+        pace.accept(doomed.size());
+        Lists.partition(doomed, OBJECTS_PER_BATCH).stream()
+                .gather(Gatherers.mapConcurrent(BATCHES_AT_ONCE, batch -> delete(table, batch)))
+                .forEach(deleted::increment);
+        // The shard may still be dooming, so even a short list is worth another look.
+        return true;
+    }
+
+    private int delete(TableId table, List<ObjectVersion> batch) {
+        store.deleteAll(batch);
+        upkeep.forget(table, batch);
+        return batch.size();
     }
 }
