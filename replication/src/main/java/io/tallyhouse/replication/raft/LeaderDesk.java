@@ -135,7 +135,8 @@ final class LeaderDesk {
     private CompletableFuture<Reply> change(MemberChange change) {
         Reply failed = Replies.failure(
                 Failure.UNKNOWN, "the membership change of group " + context.group() + " was not confirmed");
-        if (handover.isUnderWay()) {
+        if (handover.isUnderWay()
+                || change.getMembers().getIndex() != node.getCommittedMembers().getLogIndex()) {
             return completedFuture(failed);
         }
         return node.changeMembership(
