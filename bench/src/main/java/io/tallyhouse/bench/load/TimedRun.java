@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** A workload from start to end: its tables and files, its timed commits and their cost, and the check. */
 public record TimedRun(
         Target target, Fleet fleet, Plan plan, Writers writers, Writers.Style style, double preparingSeconds) {
-    private record CpuNanos(double servers, double generator) {}
+    private record Spent(double serverNanos, double generatorNanos, long acknowledged) {}
 
     public static TimedRun prepare(
             Target target, Workload workload, Map<String, String> tableProperties, Writers.Style style) {
@@ -32,17 +32,21 @@ public record TimedRun(
                         workload.warmUpSeconds(),
                         workload.rate(),
                         workload.seconds());
-        CompletableFuture<CpuNanos> before = cpuAt(clock, workload.warmUpNanos());
+        CompletableFuture<Spent> atStart = spentAt(clock, workload.warmUpNanos());
         writers.run(clock);
-        CpuNanos after = cpu();
+        Spent before = Futures.await(atStart);
+        Spent after = spent();
         Latency commit = writers.commitTimes().timed();
-        double acknowledged = Math.max(1, commit.count() - commit.misses());
+        double acknowledged = Math.max(1, after.acknowledged() - before.acknowledged());
+        // A cluster that falls behind answers everything in the end, so the rate counts until its last answer.
+        long lastAnswerNanos =
+                Math.max(workload.endNanos(), writers.commitTimes().lastSuccessNanos());
         return new WriterReport(
                 commit,
                 writers.commitTimes().worstWindows(),
-                Math.round((commit.count() - commit.misses()) / (double) workload.seconds()),
-                Math.round((after.servers() - Futures.await(before).servers()) / 1e3 / acknowledged),
-                Math.round((after.generator() - Futures.await(before).generator()) / 1e3 / acknowledged),
+                Math.round((commit.count() - commit.misses()) * 1e9 / (lastAnswerNanos - workload.warmUpNanos())),
+                Math.round((after.serverNanos() - before.serverNanos()) / 1e3 / acknowledged),
+                Math.round((after.generatorNanos() - before.generatorNanos()) / 1e3 / acknowledged),
                 writers.lateness().timed(),
                 writers.commitTimes().between(0, workload.warmUpNanos()),
                 upload(),
@@ -65,17 +69,18 @@ public record TimedRun(
                 style.liveUploads() ? times.worstWindows() : List.of());
     }
 
-    private CompletableFuture<CpuNanos> cpuAt(RunClock clock, long runNanos) {
+    private CompletableFuture<Spent> spentAt(RunClock clock, long runNanos) {
         // The first scrape is slow, and should not fall in the timed part.
         var _ = CompletableFuture.runAsync(target::metrics, Thread::startVirtualThread);
         return CompletableFuture.supplyAsync(
-                this::cpu,
+                this::spent,
                 CompletableFuture.delayedExecutor(
                         runNanos - clock.elapsedNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
     }
 
-    private CpuNanos cpu() {
+    private Spent spent() {
+        long acknowledged = writers.ledger().acknowledged();
         Duration own = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-        return new CpuNanos(target.metrics().cpuNanos(), (double) own.toNanos());
+        return new Spent(target.metrics().cpuNanos(), (double) own.toNanos(), acknowledged);
     }
 }

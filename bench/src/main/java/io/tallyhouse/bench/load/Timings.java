@@ -35,6 +35,14 @@ public final class Timings {
         return of(commit -> commit.dueNanos() >= fromNanos && commit.dueNanos() < toNanos);
     }
 
+    /** On the run's clock. */
+    long lastSuccessNanos() {
+        return IntStream.range(0, nanos.length)
+                .mapToLong(index -> plan.commit(index).dueNanos() + nanos[index])
+                .max()
+                .orElse(0);
+    }
+
     /** After the warm-up. */
     public Latency timed() {
         return between(plan.workload().warmUpNanos(), Long.MAX_VALUE);
