@@ -27,7 +27,8 @@ They are lower bounds.
 | 150,300 objects in 240 dropped tables | 32,762 | `bench cleanup`; other tables' p99 went from 48 to 70 ms |
 | 100,000 in 2,000 tables | 16,482 | 5.4 of its 6.1 s were spent dropping the tables |
 | 100,000 in one table, one batch of 1,000 a turn | 3,478 | |
-| the same, with three batches a turn, and most files doomed before the collector began | 9,790 | from the first delete |
+| the same, with three batches a turn | 4,091 | it waits for the shard's dooming |
+| the same, with most files doomed before the collector began | 9,790 | from the first delete |
 
 We guessed that one table would be the easy case. It is the hard one: every step for it is a round trip through one
 shard's log. Dooming took 20 s for those 100,000 files, 128 at a step. The collector also used to go back to sleep after

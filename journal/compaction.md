@@ -60,14 +60,14 @@ turn.
 | Run all of compaction in a child process | The best isolation, but the child needs the whole catalog and store interface. Worth doing once SQL's sandbox has one. |
 | **Rehearse each read in a child with a small heap** | The same code on the same bytes, so what fits there fits here. It decodes everything twice. |
 
-CPU for each input file, in a merge of 64 from an in-memory store. One run each on a machine with a load average near
-or above 100, which slows even the code that did not change, so the columns compare only roughly:
+CPU for each input file, in a merge of 64 from an in-memory store. One run each on a 32-core machine with a load
+average of 75 to 110, so the columns compare only roughly. An earlier run with rehearsal took twice as long for 10 columns.
 
 | input | without rehearsal | with it: worker + child |
 |---|---|---|
-| 20 rows, 10 columns, 4 KB | 0.4 ms | 1.0 + 0.6 ms |
-| 20 rows, 100 columns, 37 KB | 1.3 ms | 2.5 + 2.8 ms |
-| 20,000 rows, 20 columns, 1.7 MB | 89 ms | 124 + 43 ms |
+| 20 rows, 10 columns, 4 KB | 0.4 ms | 0.5 + 0.2 ms |
+| 20 rows, 100 columns, 37 KB | 1.3 ms | 2.1 + 1.4 ms |
+| 20,000 rows, 20 columns, 1.7 MB | 89 ms | 129 + 39 ms |
 
 Decoders and decompressors are kept for a whole job, and inputs are fetched 32 at a time. Merges run on platform
 threads, because a virtual thread is not pre-empted and commits would queue behind it.
