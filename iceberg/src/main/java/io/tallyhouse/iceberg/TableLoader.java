@@ -35,11 +35,9 @@ public final class TableLoader {
         if (snapshotId == 0) {
             return listings.of(table.id(), description);
         }
-        CompletableFuture<?> rendered = lists.start(table.id(), description.getDefinition(), snapshotId);
+        CompletableFuture<Void> rendered = lists.prepare(table.id(), description.getDefinition(), snapshotId);
         Listing listing = listings.of(table.id(), description);
-        // A failed rendering is logged, and tried again when the list is read.
-        rendered.handle((_, _) -> true)
-                .completeOnTimeout(false, RENDERING_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        rendered.completeOnTimeout(null, RENDERING_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         return listing;
     }

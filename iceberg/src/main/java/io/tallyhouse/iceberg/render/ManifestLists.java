@@ -1,12 +1,10 @@
 package io.tallyhouse.iceberg.render;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
@@ -26,11 +24,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.iceberg.CoreInternals;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
 public final class ManifestLists {
     static final String NAME = "list";
 
+    private static final Logger LOG = LoggerFactory.getLogger(ManifestLists.class);
     private static final int LARGE_RENDERINGS = 4;
     private static final int ANCHOR_DISTANCE = 16;
 
@@ -39,7 +40,7 @@ public final class ManifestLists {
     private final Catalog catalog;
     private final Renderings renderings;
     private final Layouts layouts;
-    private final AsyncCache<Key, ManifestList> cache;
+    private final Cache<Key, ManifestList> cache;
     private final Cache<TableId, Lock> turns =
             Caffeine.newBuilder().weakValues().build();
     private final Semaphore largeRenderings = new Semaphore(LARGE_RENDERINGS, true);
@@ -51,19 +52,23 @@ public final class ManifestLists {
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
                 .weigher((Key _, ManifestList list) -> list.weightBytes())
-                .buildAsync();
-    }
-
-    /** The rendering goes on even if the caller stops waiting. */
-    public CompletableFuture<ManifestList> start(TableId table, Definition definition, long snapshotId) {
-        return cache.get(
-                new Key(table, snapshotId),
-                (_, _) -> CompletableFuture.supplyAsync(
-                        () -> find(table, definition, snapshotId), Thread::startVirtualThread));
+                .build();
     }
 
     public ManifestList of(TableId table, Definition definition, long snapshotId) {
-        return Futures.await(start(table, definition, snapshotId));
+        return cached(table, snapshotId).orElseGet(() -> find(table, definition, snapshotId));
+    }
+
+    /** The rendering goes on even if the caller stops waiting. One that fails is tried again when the list is read. */
+    public CompletableFuture<Void> prepare(TableId table, Definition definition, long snapshotId) {
+        if (cached(table, snapshotId).isPresent()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.runAsync(() -> of(table, definition, snapshotId), Thread::startVirtualThread)
+                .exceptionally(failure -> {
+                    LOG.warn("Snapshot {} of table {} was not rendered", snapshotId, table, failure);
+                    return null;
+                });
     }
 
     /**
@@ -119,9 +124,11 @@ public final class ManifestLists {
             turn.lock();
         }
         try {
-            Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
-            return readIfOf(table, snapshotId, latest)
-                    .orElseGet(() -> renderFrom(table, definition, snapshotId, latest));
+            return cached(table, snapshotId).orElseGet(() -> {
+                Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
+                return readIfOf(table, snapshotId, latest)
+                        .orElseGet(() -> remember(table, renderFrom(table, definition, snapshotId, latest)));
+            });
         } finally {
             turn.unlock();
         }
@@ -129,7 +136,12 @@ public final class ManifestLists {
 
     private Optional<ManifestList> readIfOf(TableId table, long snapshotId, Optional<Rendering> latest) {
         return latest.filter(rendering -> rendering.getSnapshotId() == snapshotId)
-                .map(rendering -> read(snapshotId, Renderings.object(table, rendering)));
+                .map(rendering -> remember(table, read(snapshotId, Renderings.object(table, rendering))));
+    }
+
+    private ManifestList remember(TableId table, ManifestList list) {
+        cache.put(new Key(table, list.snapshotId()), list);
+        return list;
     }
 
     private ManifestList renderFrom(TableId table, Definition definition, long snapshotId, Optional<Rendering> latest) {
@@ -163,7 +175,7 @@ public final class ManifestLists {
     }
 
     private Optional<ManifestList> cached(TableId table, long snapshotId) {
-        return Optional.ofNullable(cache.synchronous().getIfPresent(new Key(table, snapshotId)));
+        return Optional.ofNullable(cache.getIfPresent(new Key(table, snapshotId)));
     }
 
     private ManifestList read(long snapshotId, StoredObject list) {

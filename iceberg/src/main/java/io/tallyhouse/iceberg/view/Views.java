@@ -25,6 +25,7 @@ import org.apache.iceberg.rest.requests.CreateViewRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
+import org.apache.iceberg.view.ViewProperties;
 
 /** Iceberg views. A view's definition holds its metadata as one document, which Iceberg keeps to a few versions. */
 public final class Views {
@@ -98,6 +99,9 @@ public final class Views {
     }
 
     private static Definition with(Definition definition, ViewMetadata metadata) {
+        if (metadata.properties().containsKey(ViewProperties.WRITE_METADATA_LOCATION)) {
+            throw Failure.UNSUPPORTED.because("a chosen location is not supported for a view's metadata");
+        }
         return definition.toBuilder()
                 .setView(DefinitionView.newBuilder().setViewJson(ViewMetadataParser.toJson(metadata)))
                 .build();
