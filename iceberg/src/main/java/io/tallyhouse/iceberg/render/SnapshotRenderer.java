@@ -14,16 +14,23 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.TableFileIO;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.InputFile;
 
 /**
  * Renders one snapshot from an earlier one's manifests and the changes since.
@@ -34,6 +41,8 @@ import org.apache.iceberg.ManifestFile;
 final class SnapshotRenderer {
     /** Past this many, starting afresh takes less memory than remembering which files to leave out. */
     private static final int MAX_REMOVALS = 200_000;
+
+    private static final int READS_AT_ONCE = 8;
 
     private final Renderings renderings;
     private final TableId table;
@@ -121,16 +130,28 @@ final class SnapshotRenderer {
         }
         Shelf shelf = Shelf.of(first.manifest());
         OpenManifest<?> merged = start(shelf, first.start());
-        TableFileIO io = new TableFileIO(renderings.store(), table);
+        Iterator<InputFile> contents = runs.stream()
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
+                .iterator();
         for (Run run : runs) {
-            CoreInternals.forEachLive(
-                    run.manifest(), io.newInputFile(run.manifest().path()), layout.spec(shelf.specId()), entry -> {
-                        if (!run.removedPaths().contains(entry.file().location())) {
-                            merged.existing(entry);
-                        }
-                    });
+            CoreInternals.forEachLive(run.manifest(), contents.next(), layout.spec(shelf.specId()), entry -> {
+                if (!run.removedPaths().contains(entry.file().location())) {
+                    merged.existing(entry);
+                }
+            });
         }
         finish(merged);
+    }
+
+    private InputFile fetch(Run run) {
+        String location = run.manifest().path();
+        try (InputStream in = new TableFileIO(renderings.store(), table)
+                .newInputFile(location)
+                .newStream()) {
+            return new InMemoryInputFile(location, in.readAllBytes());
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 
     private void writeAdditions(long baseId) {
