@@ -1,5 +1,11 @@
 package io.tallyhouse.tests.iceberg;
 
+import static io.tallyhouse.tests.iceberg.StockClient.name;
+import static io.tallyhouse.tests.iceberg.StockClient.readIds;
+import static io.tallyhouse.tests.iceberg.StockClient.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.tests.harness.Events;
@@ -33,11 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.tallyhouse.tests.iceberg.StockClient.name;
-import static io.tallyhouse.tests.iceberg.StockClient.readIds;
-import static io.tallyhouse.tests.iceberg.StockClient.write;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class StockClientIT {
     @RegisterExtension
@@ -122,17 +123,18 @@ class StockClientIT {
     }
 
     @Test
-void aReplacementThatWasOvertakenIsRefusedAndLosesNothing() {
-var nativeTable = Events.create(tenant, "events");
-Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
-replace.newAppend().appendFile(write(replace.table(), 2)).commit();
-nativeTable.append(Events.rows(1));
+    void aReplacementThatWasOvertakenIsRefusedAndLosesNothing() {
+        var nativeTable = Events.create(tenant, "events");
+        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
+        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
+        nativeTable.append(Events.rows(1));
 
-assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitFailedException.class);
-assertThat(Events.readIds(nativeTable)).containsExactly(1L);
-}
+        assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Events.readIds(nativeTable)).containsExactly(1L);
+    }
 
-@Test void aPlanComesInPagesAndFollowsRenamedColumns() {
+    @Test
+    void aPlanComesInPagesAndFollowsRenamedColumns() {
         Table table = catalog.createTable(
                 name("events"),
                 Events.SCHEMA,
@@ -181,8 +183,11 @@ assertThat(Events.readIds(nativeTable)).containsExactly(1L);
         assertThat(loaded.history()).hasSize(2);
         assertThat(loaded.properties()).containsEntry("comment", "two");
         assertThat(catalog.listTables(Events.NAMESPACE)).isEmpty();
-assertThatThrownBy(() -> view.updateProperties().set("write.metadata.path", "s3://mine").commit()).hasMessageContaining("chosen location");
-assertThatThrownBy(() -> catalog.createTable(name("recent"), Events.SCHEMA))
+        assertThatThrownBy(() -> view.updateProperties()
+                        .set("write.metadata.path", "s3://mine")
+                        .commit())
+                .hasMessageContaining("chosen location");
+        assertThatThrownBy(() -> catalog.createTable(name("recent"), Events.SCHEMA))
                 .isInstanceOf(AlreadyExistsException.class);
     }
 
