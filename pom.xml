@@ -30,6 +30,11 @@
     <module>node</module>
     <module>bench</module>
     <module>tests</module>
+    <module>engines</module>
+    <module>engines/shell</module>
+    <module>engines/spark</module>
+    <module>engines/kit</module>
+    <module>engines/scenarios</module>
   </modules>
 
   <properties>
@@ -204,6 +209,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>all-engines</id>
+      <modules>
+        <module>engines/flink</module>
+        <module>engines/trino</module>
+      </modules>
+    </profile>
     <profile>
       <id>no-protobuf</id>
       <activation>

@@ -46,6 +46,17 @@
         <configuration>
           <skipIfEmpty>true</skipIfEmpty>
         </configuration>
+        <executions>
+          <execution>
+            <id>harness</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>**/harness/**</includes>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <!-- Classes named *IT start real clusters, and each wants about six cores. Pick some with -Dit.test=NameIT. -->
       <plugin>

@@ -1,0 +1,165 @@
+package io.tallyhouse.engines;
+
+import static io.tallyhouse.engines.Lake.LAST_BEFORE_COMPACTION;
+import static io.tallyhouse.engines.Lake.MAX_SNAPSHOTS;
+import static io.tallyhouse.engines.Lake.NO_COMPACTION;
+import static io.tallyhouse.engines.Lake.events;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Table;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SparkIT extends BatchEngineContract<Spark> {
+    private static final String REWRITE =
+            "CALL system.rewrite_data_files(table => 'app.%s', options => map('rewrite-all', 'true'))";
+
+    @Override
+    Spark start() throws IOException {
+        return new Spark(lake);
+    }
+
+    @Override
+    void removeOrphans(String table) {
+        assertThat(engine.sql("""
+                        CALL system.remove_orphan_files(table => 'app.%s', older_than => TIMESTAMP '2100-01-01',
+                          prefix_listing => true)
+                        """, table))
+                .filteredOn(path -> path.endsWith(".parquet"))
+                .hasSize(2);
+    }
+
+    @Override
+    void expireAllButTheHead(String table) {
+        engine.sql("CALL system.expire_snapshots(table => 'app.%s', older_than => TIMESTAMP '2100-01-01')", table);
+    }
+
+    @Override
+    void purge(String table) {
+        engine.sql("DROP TABLE %s PURGE", table);
+    }
+
+    @Test
+    void changesRowsByCopyingBesideANativeWriterAndCompaction() {
+        changeRowsBesideANativeWriterAndCompaction("copy_on_write", "copy-on-write");
+    }
+
+    @Test
+    void readsIncrementallyAndByTimeAcrossNativeSnapshots() {
+        Table table = lake.create("incremental", NO_COMPACTION);
+        Lake.appendEach(table, 1, 2);
+        engine.sql("INSERT INTO incremental VALUES (3, 'event 3')");
+        Lake.appendEach(table, 4, 5);
+        Instant fifth = Instant.ofEpochMilli(table.load().currentSnapshot().timestampMillis());
+        Lake.enableCompaction(table);
+        Lake.fillAndCompact(table, 6);
+        long head = table.append(Events.rows(LAST_BEFORE_COMPACTION + 1));
+
+        String between = "incremental WITH ('start-snapshot-id' = '%d', 'end-snapshot-id' = '%d')";
+        assertThat(engine.rows(between.formatted(1, 4))).isEqualTo(events(2, 4));
+        assertThat(engine.rows(between.formatted(4, head))).isEqualTo(events(5, LAST_BEFORE_COMPACTION + 1));
+        assertThat(engine.rows("incremental TIMESTAMP AS OF '" + fifth + "'")).isEqualTo(events(1, 5));
+    }
+
+    @Test
+    void aSerializableOverwriteIsRefusedOnlyIfANativeCommitConflictsWithIt() {
+        Table table = lake.create("overwritten", NO_COMPACTION);
+        table.append(Events.rows(1));
+        String overwrite = """
+                INSERT INTO overwritten WITH ('isolation-level' = 'serializable', 'validate-from-snapshot-id' = '%d')
+                REPLACE WHERE id < 10 SELECT id, 'again' FROM range(1, 2)
+                """;
+
+        assertThatThrownBy(() -> engine.sqlOvertakenBy(() -> table.append(Events.rows(2)), overwrite, 1))
+                .hasMessageContaining("Found conflicting files");
+        assertThat(Lake.rows(table)).isEqualTo(events(1, 2));
+
+        engine.sqlOvertakenBy(() -> table.append(Events.rows(10)), overwrite, 2);
+        assertThat(Lake.rows(table)).containsExactlyInAnyOrder("1|again", "10|event 10");
+    }
+
+    @Test
+    void aScanFinishesAfterItsSnapshotIsCompactedAndExpiredAndItsTableDropped() {
+        // Set at creation, because changing a property loads the table, and that would take a hold of its own.
+        Map<String, String> onlyTheHead = Map.of(MAX_SNAPSHOTS, "1");
+        Table table = lake.create("scanned", onlyTheHead);
+        Lake.appendEach(table, 1, 8);
+        Table unread = lake.create("unread", onlyTheHead);
+        Lake.appendEach(unread, 1, 8);
+        String unheldFile = unread.files().paths().getFirst();
+
+        List<String> rows = engine.sqlOvertakenBy(
+                () -> {
+                    for (Table each : List.of(table, unread)) {
+                        Lake.fillAndCompact(each, 9);
+                        Lake.awaitSnapshots(each, 1);
+                    }
+                    lake.tenant().dropTable(table.name());
+                    // The twin, which no engine has loaded, shows that the collector has had its chance.
+                    await().atMost(TestCluster.PATIENCE)
+                            .untilAsserted(() -> assertThatThrownBy(
+                                            () -> unread.storage().sizeBytes(unheldFile))
+                                    .isInstanceOfSatisfying(
+                                            RequestException.class,
+                                            gone -> assertThat(gone.failure()).isEqualTo(Failure.NOT_FOUND)));
+                },
+                "SELECT id, name FROM scanned");
+
+        assertThat(rows).containsExactlyInAnyOrderElementsOf(events(1, 8));
+    }
+
+    @Test
+    void aLongRewriteFailsCleanlyOnceItsStartHasExpiredAndLandsIfHistoryIsKept() {
+        Table table = lake.create("rewritten", Map.of("compaction.enabled", "false", MAX_SNAPSHOTS, "3"));
+        Lake.appendEach(table, 1, 4);
+        List<String> inputs = table.files().paths();
+
+        assertThatThrownBy(() -> engine.sqlOvertakenBy(
+                        () -> {
+                            Lake.appendEach(table, 5, 10);
+                            Lake.awaitSnapshots(table, 3);
+                        },
+                        REWRITE,
+                        "rewritten"))
+                .hasMessageContaining("Cannot determine history");
+        assertThat(table.files().paths()).hasSize(10).containsAll(inputs);
+        assertThat(Lake.rows(table)).isEqualTo(events(1, 10));
+
+        engine.sql("ALTER TABLE rewritten SET TBLPROPERTIES ('%s' = '100')", MAX_SNAPSHOTS);
+        engine.sqlOvertakenBy(() -> Lake.appendEach(table, 11, 16), REWRITE, "rewritten");
+        assertThat(table.files().paths()).hasSize(7).doesNotContainAnyElementsOf(inputs);
+        assertThat(engine.rows("rewritten")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 16));
+    }
+
+    @Test
+    void aRecoveringStreamDoesNotRepeatABatchWhoseSnapshotHasExpired(@TempDir Path input, @TempDir Path checkpoint)
+            throws IOException {
+        Table table = lake.create("streamed", NO_COMPACTION);
+        Files.writeString(input.resolve("first.json"), "{\"id\": 1, \"name\": \"event 1\"}");
+        engine.sql("stream %s %s streamed", input, checkpoint);
+        // What a crash between the table's commit and the checkpoint's leaves behind.
+        Path batchDone = checkpoint.resolve("commits/0");
+        Files.delete(batchDone);
+        Files.delete(batchDone.resolveSibling(".0.crc"));
+
+        Lake.appendEach(table, 2, 4);
+        Lake.expireHistory(table);
+        Files.writeString(input.resolve("second.json"), "{\"id\": 5, \"name\": \"event 5\"}");
+        engine.sql("stream %s %s streamed", input, checkpoint);
+
+        assertThat(batchDone).as("the batch ran again").exists();
+        assertThat(Lake.rows(table)).isEqualTo(events(1, 5));
+    }
+}
