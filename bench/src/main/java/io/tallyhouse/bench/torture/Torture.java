@@ -1,0 +1,157 @@
+package io.tallyhouse.bench.torture;
+
+import com.google.common.base.Throwables;
+import io.tallyhouse.bench.torture.check.Coverage;
+import io.tallyhouse.bench.torture.check.Violation;
+import io.tallyhouse.bench.torture.client.Clients;
+import io.tallyhouse.bench.torture.fault.Fault;
+import io.tallyhouse.bench.torture.fault.Nemesis;
+import io.tallyhouse.bench.torture.fault.Network;
+import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.Sent;
+import io.tallyhouse.bench.torture.history.Event.Struck;
+import io.tallyhouse.bench.torture.history.Event.Unexpected;
+import io.tallyhouse.bench.torture.history.History;
+import io.tallyhouse.bench.torture.history.Span;
+import io.tallyhouse.client.CheckTotals;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.node.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run: a cluster of three, clients, and faults until the time is up and enough has been done. */
+record Torture(
+        Path directory,
+        long seed,
+        Duration length,
+        List<Fault> faults,
+        Map<String, String> overrides,
+        PrintWriter out) {
+    private static final Logger LOG = LoggerFactory.getLogger(Torture.class);
+
+    /** A slow machine gets this much longer to do enough. */
+    private static final Duration OVERTIME = Duration.ofMinutes(10);
+
+    /** Added to the production flags. They leave the compilers alone, since one has given wrong answers. */
+    private static final List<String> JVM_OPTIONS = List.of("-Xms256m", "-Xmx2g");
+
+    /** Short times and small buffers, so that all background work, flushes and copies of rows happen throughout. */
+    private static final Map<String, String> SETTINGS = Map.of(
+            "cluster.shards", "6",
+            "orphan.grace-seconds", Long.toString(Clients.ORPHAN_GRACE.toSeconds()),
+            "iceberg.hold-seconds", Long.toString(Clients.HOLD.toSeconds()),
+            "compaction.quiet-seconds", "5",
+            "compaction.threads", "2",
+            "maintenance.lease-seconds", "10",
+            "maintenance.poll-ms", "300",
+            "replication.log-retained-bytes", Integer.toString(4 << 20),
+            "replication.write-buffer-bytes", Integer.toString(16 << 20));
+
+    /** Leaves the record and the nodes' logs in the directory, and returns the record. */
+    History run() throws IOException, InterruptedException {
+        Map<String, String> settings = new HashMap<>(SETTINGS);
+        settings.putAll(overrides);
+        History history = new History();
+        LOG.debug("Starting a run with {}", settings);
+        try (LocalCluster cluster = LocalCluster.startTemporary(directory, 3, settings, JVM_OPTIONS);
+                Network network = new Network();
+                Nemesis nemesis = new Nemesis(cluster, network, history, faults, seed)) {
+            List<ClusterFile.Entry> fronts = new ArrayList<>();
+            for (ClusterFile.Entry node : cluster.nodes()) {
+                fronts.add(network.front(node));
+            }
+            try (Clients clients = new Clients(fronts, history)) {
+                nemesis.takeOver();
+                clients.start(cluster.adminToken(), seed);
+                strike(nemesis, history);
+                nemesis.awaitRecovery();
+                clients.finish();
+                audit(cluster, history);
+            } catch (IOException | RuntimeException stuck) {
+                history.unexpected("the run could not go on: " + Throwables.getStackTraceAsString(stuck));
+            }
+        }
+        noteLoggedErrors(history);
+        history.write(directory.resolve("record.jsonl"), seed);
+        return history;
+    }
+
+    private void strike(Nemesis nemesis, History history) throws IOException, InterruptedException {
+        long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
+        long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
+        while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history))) {
+            Struck fault = nemesis.strike();
+            out.printf(
+                    Locale.ROOT,
+                    "%6.1f to %6.1f s  %-32s %,7d commits so far%n",
+                    fault.span().beginUs() / 1e6,
+                    fault.span().endUs() / 1e6,
+                    fault.fault(),
+                    history.all(Sent.class).count());
+            awaitAcknowledgement(history, fault.span());
+        }
+    }
+
+    /** A run that has failed already needs no more. */
+    private boolean needsMore(History history) {
+        List<String> lacking =
+                Coverage.shortfalls(history).stream().map(Violation::evidence).toList();
+        boolean more =
+                !lacking.isEmpty() && history.all(Unexpected.class).findAny().isEmpty();
+        if (more) {
+            out.println("Going on, for lack of " + String.join("; ", lacking));
+        }
+        return more;
+    }
+
+    /** Faults that came faster than nodes can start would leave nothing to check. Recovery may still be under way. */
+    private static void awaitAcknowledgement(History history, Span fault) throws InterruptedException {
+        long latestUs = history.nowUs() + TimeUnit.MINUTES.toMicros(1);
+        while (history.nowUs() < latestUs
+                && history.all(Answered.class)
+                                .filter(answer -> answer.status() == 200 && fault.isBefore(answer.span()))
+                                .count()
+                        < 50) {
+            Thread.sleep(200);
+        }
+    }
+
+    /** Clients see a bug only as a 500, which a fault could also cause. */
+    private void noteLoggedErrors(History history) throws IOException {
+        try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
+            for (Path log : logs) {
+                Files.readAllLines(log).stream()
+                        .filter(line -> line.contains(" ERROR ") && !line.contains("damaged"))
+                        .forEach(line -> history.unexpected(log.getFileName() + " has " + line));
+            }
+        }
+    }
+
+    /** The same as {@code tallyhouse check}. */
+    private void audit(LocalCluster cluster, History history) {
+        try (Tallyhouse house = Tallyhouse.connect(
+                cluster.nodes().stream().map(ClusterFile.Entry::url).toList())) {
+            CheckTotals totals = house.admin(cluster.adminToken())
+                    .check(problem -> history.unexpected("the audit found " + problem));
+            out.printf(
+                    Locale.ROOT,
+                    "Audited %,d tables and %,d objects: %,d problems%n",
+                    totals.tables(),
+                    totals.objects(),
+                    totals.problemCount());
+        }
+    }
+}

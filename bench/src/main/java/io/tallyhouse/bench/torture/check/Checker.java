@@ -1,0 +1,122 @@
+package io.tallyhouse.bench.torture.check;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tallyhouse.bench.torture.history.Event;
+import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.Got;
+import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.Kept;
+import io.tallyhouse.bench.torture.history.Event.NameSeen;
+import io.tallyhouse.bench.torture.history.Event.Named;
+import io.tallyhouse.bench.torture.history.Event.Probed;
+import io.tallyhouse.bench.torture.history.Event.Put;
+import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Trespass;
+import io.tallyhouse.bench.torture.history.Event.Unexpected;
+import io.tallyhouse.bench.torture.history.History;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Judges a record. It never looks at how long anything took, only at what came before what. */
+public final class Checker {
+    private static final Set<Integer> OPEN_STATUSES = Set.of(Event.SILENCE, 429, 500);
+
+    private final History history;
+    private final List<Violation> found = new ArrayList<>();
+
+    private Checker(History history) {
+        this.history = history;
+    }
+
+    public static List<Violation> violations(History history) {
+        Checker checker = new Checker(history);
+        checker.checkTables();
+        checker.checkNames();
+        checker.checkObjects();
+        checker.checkExpiry();
+        checker.checkSingleEvents();
+        return checker.found;
+    }
+
+    private void checkTables() {
+        List<Outcome> all = Outcome.allIn(history);
+        all.forEach(this::checkResends);
+        Map<String, List<Outcome>> commits =
+                all.stream().collect(groupingBy(commit -> commit.sent().table()));
+        Map<String, List<HeadSeen>> heads = by(HeadSeen.class, HeadSeen::table);
+        Map<String, List<RowsSeen>> reads = by(RowsSeen.class, RowsSeen::table);
+        Stream.of(commits.keySet(), heads.keySet(), reads.keySet())
+                .flatMap(Set::stream)
+                .distinct()
+                .forEach(table -> {
+                    List<Outcome> own = commits.getOrDefault(table, List.of());
+                    new OrderCheck(own, heads.getOrDefault(table, List.of()), found::add).run();
+                    reads.getOrDefault(table, List.of()).forEach(new ContentCheck(own, found::add)::check);
+                });
+    }
+
+    private void checkResends(Outcome commit) {
+        if (commit.answers().stream().anyMatch(answer -> answer.status() > 500)) {
+            found.add(Promise.SOUND.brokenBy("a commit got a status above 500: %s", commit));
+        }
+        commit.success().ifPresent(first -> {
+            if (commit.finalRefusal().isPresent()) {
+                found.add(Promise.REFUSED.brokenBy("%s was both refused and applied", commit));
+            }
+            for (Answered other : commit.answers()) {
+                boolean differs = other.status() == 200
+                        ? other.snapshotId() != first.snapshotId()
+                        : first.span().isBefore(other.span()) && !OPEN_STATUSES.contains(other.status());
+                if (differs) {
+                    found.add(Promise.RESENDS.brokenBy("%s followed %s", other, first));
+                }
+            }
+        });
+    }
+
+    private void checkNames() {
+        Map<String, List<Named>> changes = by(Named.class, Named::name);
+        by(NameSeen.class, NameSeen::name)
+                .forEach((name, lookups) ->
+                        new NameCheck(changes.getOrDefault(name, List.of()), lookups, found::add).run());
+    }
+
+    private void checkObjects() {
+        Map<String, List<Got>> gets = by(Got.class, Got::key);
+        by(Put.class, Put::key)
+                .forEach((key, puts) -> new ObjectCheck(puts, gets.getOrDefault(key, List.of()), found::add).run());
+    }
+
+    private void checkExpiry() {
+        for (List<Probed> probes : by(Probed.class, probe -> probe.table() + "/" + probe.snapshotId())
+                .values()) {
+            probes.stream()
+                    .filter(probe -> probe.status() == 410)
+                    .min(comparingLong(probe -> probe.span().endUs()))
+                    .ifPresent(gone -> probes.stream()
+                            .filter(probe ->
+                                    probe.status() == 200 && gone.span().isBefore(probe.span()))
+                            .forEach(probe -> found.add(Promise.EXPIRED.brokenBy("%s followed %s", probe, gone))));
+        }
+    }
+
+    private void checkSingleEvents() {
+        history.all(Kept.class)
+                .filter(read -> !read.failure().isEmpty() && read.span().endUs() < read.untilUs())
+                .forEach(read -> found.add(Promise.PINNED.brokenBy("%s", read)));
+        history.all(Trespass.class)
+                .filter(trespass -> trespass.status() / 100 == 2)
+                .forEach(trespass -> found.add(Promise.TENANTS.brokenBy("%s", trespass)));
+        history.all(Unexpected.class).forEach(event -> found.add(Promise.SOUND.brokenBy("%s", event)));
+    }
+
+    private <E extends Event> Map<String, List<E>> by(Class<E> kind, Function<E, String> key) {
+        return history.all(kind).collect(groupingBy(key));
+    }
+}

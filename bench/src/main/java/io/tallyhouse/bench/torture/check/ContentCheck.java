@@ -1,0 +1,105 @@
+package io.tallyhouse.bench.torture.check;
+
+import static java.util.Comparator.comparingLong;
+
+import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Sent;
+import io.tallyhouse.bench.torture.history.Event.Terms;
+import io.tallyhouse.bench.torture.history.Rows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Replays one table's acknowledged commits, and compares each snapshot that was read. Compaction changes no row, so
+ * the snapshots that it makes need no place in the replay.
+ */
+final class ContentCheck {
+    private final Consumer<Violation> report;
+    private final NavigableMap<Long, Rows> replay = new TreeMap<>(Map.of(0L, Rows.NONE));
+    private final Map<Long, RowsSeen> firstReads = new HashMap<>();
+    private final List<Sent> doubtful;
+    private final Rows doubtfulRows;
+    private final Rows refusedRows;
+    /** Of each commit in doubt, the rows that no other commit may have removed. */
+    private final List<Rows> allOrNothing;
+
+    ContentCheck(List<Outcome> commits, Consumer<Violation> report) {
+        this.report = report;
+        commits.stream()
+                .filter(Outcome::landed)
+                .sorted(comparingLong(Outcome::snapshotId))
+                .forEach(commit -> replay.put(commit.snapshotId(), after(commit.sent(), commit.snapshotId())));
+        doubtful =
+                commits.stream().filter(Outcome::isInDoubt).map(Outcome::sent).toList();
+        doubtfulRows = union(doubtful.stream().map(sent -> sent.added().plus(sent.removed())));
+        refusedRows = union(commits.stream()
+                .filter(Outcome::wasRefused)
+                .map(commit -> commit.sent().added()));
+        Rows removable = union(commits.stream()
+                .filter(commit -> !commit.wasRefused())
+                .map(commit -> commit.sent().removed()));
+        allOrNothing = doubtful.stream()
+                .map(sent -> sent.added().minus(removable))
+                .filter(rows -> rows.count() > 1)
+                .toList();
+    }
+
+    void check(RowsSeen read) {
+        String where = "snapshot %d of %s, read by %s at %s"
+                .formatted(read.snapshotId(), read.table(), read.client(), read.span());
+        if (read.count() != read.rows().count()) {
+            report.accept(Promise.WHOLE.brokenBy("%s has rows twice", where));
+        }
+        RowsSeen first = firstReads.computeIfAbsent(read.snapshotId(), _ -> read);
+        if (!first.rows().equals(read.rows())) {
+            report.accept(Promise.WHOLE.brokenBy("%s had other rows at %s", where, first.span()));
+        }
+        for (Rows rows : allOrNothing) {
+            Rows shown = rows.within(read.rows());
+            if (!shown.isEmpty() && !shown.equals(rows)) {
+                report.accept(Promise.WHOLE.brokenBy("%s has only %s of the rows %s", where, shown, rows));
+            }
+        }
+        Rows refused = read.rows().within(refusedRows);
+        if (!refused.isEmpty()) {
+            report.accept(Promise.REFUSED.brokenBy("%s has the rows %s", where, refused));
+        }
+        // A restore whose outcome is unknown may have changed any row.
+        if (doubtful.stream()
+                .noneMatch(sent -> sent.terms() == Terms.RESTORE && !read.span().isBefore(sent.span()))) {
+            compare(read, where);
+        }
+    }
+
+    private void compare(RowsSeen read, String where) {
+        Rows expected = at(read.snapshotId());
+        Rows lost = expected.minus(read.rows()).minus(doubtfulRows);
+        if (!lost.isEmpty()) {
+            report.accept(Promise.DURABLE.brokenBy("%s lacks the rows %s", where, lost));
+        }
+        Rows surplus = read.rows().minus(expected).minus(doubtfulRows).minus(refusedRows);
+        if (!surplus.isEmpty()) {
+            report.accept(Promise.WHOLE.brokenBy("%s should not have the rows %s", where, surplus));
+        }
+    }
+
+    private Rows after(Sent commit, long snapshotId) {
+        return commit.terms() == Terms.RESTORE
+                ? at(commit.snapshotId())
+                : at(snapshotId).minus(commit.removed()).plus(commit.added());
+    }
+
+    private Rows at(long snapshotId) {
+        return Objects.requireNonNull(replay.floorEntry(snapshotId)).getValue();
+    }
+
+    private static Rows union(Stream<Rows> sets) {
+        return sets.reduce(Rows.NONE, Rows::plus);
+    }
+}

@@ -1,0 +1,81 @@
+package io.tallyhouse.bench.torture.check;
+
+import io.tallyhouse.bench.torture.history.Event;
+import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.NameSeen;
+import io.tallyhouse.bench.torture.history.Event.Named;
+import io.tallyhouse.bench.torture.history.Event.Probed;
+import io.tallyhouse.bench.torture.history.Event.Put;
+import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Sent;
+import io.tallyhouse.bench.torture.history.Event.Struck;
+import io.tallyhouse.bench.torture.history.Event.Terms;
+import io.tallyhouse.bench.torture.history.Event.Trespass;
+import io.tallyhouse.bench.torture.history.History;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Counts what a run got done once faults had begun, since a record of nothing breaks no promise. */
+public final class Coverage {
+    public record Count(String what, long done, long least) {}
+
+    private Coverage() {}
+
+    public static List<Count> of(History history) {
+        long fromUs = history.all(Struck.class)
+                .mapToLong(fault -> fault.span().beginUs())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        History faulty = new History();
+        history.all(Event.class)
+                .filter(event -> event.span().beginUs() >= fromUs)
+                .forEach(faulty::add);
+        List<Outcome> commits = Outcome.allIn(faulty);
+        List<Sent> landed =
+                commits.stream().filter(Outcome::landed).map(Outcome::sent).toList();
+        return List.of(
+                new Count("faults", faulty.all(Struck.class).count(), 4),
+                count("commits acknowledged", landed.stream(), _ -> true, 500),
+                count("  on a base", landed.stream(), sent -> sent.terms() == Terms.BASE, 3),
+                count("  over later commits", landed.stream(), sent -> sent.terms() == Terms.READ, 3),
+                count("  staged", landed.stream(), sent -> sent.added().count() > 512, 1),
+                count("  restores", landed.stream(), sent -> sent.terms() == Terms.RESTORE, 1),
+                count(
+                        "  by Iceberg's client",
+                        landed.stream(),
+                        sent -> sent.client().equals("iceberg"),
+                        1),
+                count("commits refused", commits.stream(), Outcome::wasRefused, 3),
+                count("commits left in doubt", commits.stream(), Outcome::isInDoubt, 0),
+                count(
+                        "commits resent",
+                        commits.stream(),
+                        commit -> commit.answers().size() > 1,
+                        10),
+                count("heads read", faulty.all(HeadSeen.class), _ -> true, 500),
+                count("snapshots read in full", faulty.all(RowsSeen.class), _ -> true, 20),
+                count(
+                        "  by Iceberg's scan",
+                        faulty.all(RowsSeen.class),
+                        read -> read.client().equals("iceberg"),
+                        1),
+                count("snapshots found expired", faulty.all(Probed.class), probe -> probe.status() == 410, 10),
+                count("changes of a name", faulty.all(Named.class), _ -> true, 4),
+                count("names looked up", faulty.all(NameSeen.class), _ -> true, 50),
+                count("object races lost", faulty.all(Put.class), put -> put.status() == 409, 10),
+                count("trespasses refused", faulty.all(Trespass.class), trespass -> trespass.status() == 403, 10));
+    }
+
+    public static List<Violation> shortfalls(History history) {
+        return of(history).stream()
+                .filter(count -> count.done() < count.least())
+                .map(count ->
+                        Promise.EXERCISED.brokenBy("%s: %d of %d", count.what().strip(), count.done(), count.least()))
+                .toList();
+    }
+
+    private static <T> Count count(String what, Stream<T> items, Predicate<T> counts, long least) {
+        return new Count(what, items.filter(counts).count(), least);
+    }
+}

@@ -1,0 +1,53 @@
+package io.tallyhouse.bench.torture.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.Sent;
+import io.tallyhouse.bench.torture.history.Event.Terms;
+import io.tallyhouse.bench.torture.history.History;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A commit, and what its attempts' answers say of it. */
+record Outcome(Sent sent, List<Answered> answers) {
+    static List<Outcome> allIn(History history) {
+        Map<String, List<Answered>> byKey = history.all(Answered.class).collect(groupingBy(Answered::key));
+        return history.all(Sent.class)
+                .map(sent -> new Outcome(sent, byKey.getOrDefault(sent.key(), List.of())))
+                .toList();
+    }
+
+    Optional<Answered> success() {
+        return answers.stream().filter(answer -> answer.status() == 200).findFirst();
+    }
+
+    boolean landed() {
+        return success().isPresent();
+    }
+
+    long snapshotId() {
+        return success().orElseThrow().snapshotId();
+    }
+
+    /** A 400 or a 409 speaks for every attempt; any other refusal only for its own. */
+    Optional<Answered> finalRefusal() {
+        return answers.stream()
+                .filter(answer -> answer.status() == 400 || answer.status() == 409)
+                .findFirst();
+    }
+
+    boolean wasRefused() {
+        return !landed()
+                && (finalRefusal().isPresent() || answers.stream().allMatch(answer -> answer.status() / 100 == 4));
+    }
+
+    boolean isInDoubt() {
+        return !landed() && !wasRefused();
+    }
+
+    boolean isRestore() {
+        return sent.terms() == Terms.RESTORE;
+    }
+}

@@ -1,0 +1,153 @@
+package io.tallyhouse.bench.torture.client;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.bench.torture.history.Event;
+import io.tallyhouse.bench.torture.history.History;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.node.local.ClusterFile;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One client thread's requests, each a single attempt on one node, so that every answer can be recorded as it came. */
+final class Caller {
+    private static final Duration FIRST_TIMEOUT = Duration.ofMillis(1_500);
+    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(24);
+    private static final Duration PATIENCE = Duration.ofMinutes(6);
+
+    private final HttpClient http;
+    private final List<ClusterFile.Entry> nodes;
+    private final History history;
+    private final Tenant tenant;
+    private final SplittableRandom random;
+    private int node;
+    private int silences;
+
+    Caller(HttpClient http, List<ClusterFile.Entry> nodes, History history, Tenant tenant, SplittableRandom random) {
+        this.http = http;
+        this.nodes = nodes;
+        this.history = history;
+        this.tenant = tenant;
+        this.random = random;
+    }
+
+    History history() {
+        return history;
+    }
+
+    Tenant tenant() {
+        return tenant;
+    }
+
+    SplittableRandom random() {
+        return random;
+    }
+
+    /** For another thread. */
+    Caller fork() {
+        return new Caller(http, nodes, history, tenant, random.split());
+    }
+
+    List<Caller> oneForEachNode() {
+        return nodes.stream()
+                .map(only -> new Caller(http, List.of(only), history, tenant, random.split()))
+                .toList();
+    }
+
+    Reply get(String path) {
+        return send("GET", path, null, null);
+    }
+
+    Reply send(String method, String path, @Nullable Object body, @Nullable UUID key) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(nextNode().url().resolve(path))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body == null ? new byte[0] : Json.write(body)))
+                .header("Authorization", "Bearer " + tenant.token())
+                .header("Content-Type", "application/json");
+        if (key != null) {
+            request.header("Idempotency-Key", key.toString());
+        }
+        return attempt(request);
+    }
+
+    Reply getObject(StorageKeys keys, String location) {
+        return object("GET", keys, location, new byte[0]);
+    }
+
+    Reply object(String method, StorageKeys keys, String location, byte[] content) {
+        URI url = nextNode().s3Url().resolve(location.substring("s3:/".length()));
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url).method(method, HttpRequest.BodyPublishers.ofByteArray(content));
+        keys.sign(method, url, Map.of()).forEach((name, values) -> {
+            if (!name.equals("Host")) {
+                request.header(name, values.getFirst());
+            }
+        });
+        return attempt(request);
+    }
+
+    /** Repeats an attempt until its answer is final, and returns that with the span of them all. */
+    Reply insist(Supplier<Reply> attempt) {
+        Reply first = attempt.get();
+        Reply last = first;
+        while (last.isOpen()) {
+            if (last.span().endUs() - first.span().beginUs() > TimeUnit.MICROSECONDS.convert(PATIENCE)) {
+                throw new IllegalStateException("no final answer in " + PATIENCE + ": " + last);
+            }
+            rest(200);
+            last = attempt.get();
+        }
+        return new Reply(first.span().through(last.span()), last.node(), last.status(), last.body());
+    }
+
+    /** Records a refusal that nothing could have caused. */
+    boolean expectSuccess(Reply reply, String what) {
+        if (!reply.isSuccess() && !reply.isOpen()) {
+            history.unexpected(what + " got " + reply);
+        }
+        return reply.isSuccess();
+    }
+
+    void rest(int atMostMs) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(atMostMs + 1)));
+    }
+
+    /** Staying a while with one node keeps some clients with one that is cut off, and others working. */
+    private ClusterFile.Entry nextNode() {
+        if (silences > 0 || random.nextInt(4) == 0) {
+            node = random.nextInt(nodes.size());
+        }
+        return nodes.get(node);
+    }
+
+    private Reply attempt(HttpRequest.Builder request) {
+        String nodeId = nodes.get(node).id();
+        long timeoutMs = Math.min(FIRST_TIMEOUT.toMillis() << Math.min(silences / 2, 8), LONGEST_TIMEOUT.toMillis());
+        long beginUs = history.nowUs();
+        var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            HttpResponse<byte[]> reply =
+                    Objects.requireNonNull(Uninterruptibles.getUninterruptibly(answer, Duration.ofMillis(timeoutMs)));
+            silences = 0;
+            return new Reply(history.since(beginUs), nodeId, reply.statusCode(), ByteString.copyFrom(reply.body()));
+        } catch (ExecutionException | TimeoutException silent) {
+            answer.cancel(true);
+            silences++;
+            return new Reply(history.since(beginUs), nodeId, Event.SILENCE, ByteString.EMPTY);
+        }
+    }
+}

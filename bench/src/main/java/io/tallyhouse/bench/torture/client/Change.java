@@ -1,0 +1,59 @@
+package io.tallyhouse.bench.torture.client;
+
+import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.Terms;
+import io.tallyhouse.bench.torture.history.Rows;
+import io.tallyhouse.client.Commit;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.util.UUIDUtil;
+
+/** A commit or a restore as it goes over the wire, with its place in the record. */
+record Change(String route, Object body, UUID key) {
+    static Change commit(Caller caller, Subject table, Commit commit, Effect effect) {
+        effect.record(caller.history(), table, commit.key(), "http");
+        return new Change(
+                table.route("/commits"), commit.toJson(table.handle().uuid(), _ -> Subject.SPEC), commit.key());
+    }
+
+    static Change append(Caller caller, Subject table, List<DataFile> files) {
+        return commit(caller, table, Commit.append(files), Effect.append(table, files, Terms.ANY_HEAD, 0));
+    }
+
+    static Change restore(Caller caller, Subject table, long snapshotId) {
+        UUID key = UUIDUtil.generateUuidV7();
+        new Effect(Terms.RESTORE, snapshotId, Rows.NONE, Rows.NONE, List.of())
+                .record(caller.history(), table, key, "http");
+        return new Change(table.route("/restore"), Map.of("table-uuid", table.id(), "snapshot-id", snapshotId), key);
+    }
+
+    Reply attempt(Caller caller) {
+        Reply reply = caller.send("POST", route, body, key);
+        caller.history()
+                .add(new Answered(
+                        reply.span(),
+                        reply.node(),
+                        key.toString(),
+                        reply.status(),
+                        reply.snapshotId(),
+                        reply.complaint()));
+        return reply;
+    }
+
+    Reply settle(Caller caller) {
+        return caller.insist(() -> attempt(caller));
+    }
+
+    /** Sends it from two threads at once, as a client does that has tired of waiting. */
+    Reply settleTwice(Caller caller) {
+        Caller twin = caller.fork();
+        try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
+            var _ = thread.submit(() -> attempt(twin));
+            return settle(caller);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.tallyhouse.bench.torture.client;
+
+import com.google.common.base.Throwables;
+import io.tallyhouse.bench.torture.history.History;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.node.local.ClusterFile;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** The load: for each tenant, a busy table, one that Iceberg's client shares, and tables that come and go. */
+public final class Clients implements AutoCloseable {
+    public static final Duration ORPHAN_GRACE = Duration.ofSeconds(45);
+    public static final Duration HOLD = Duration.ofSeconds(60);
+
+    private static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
+    private static final List<String> TENANTS = List.of("acme", "globex", "initech");
+
+    private record Customer(Caller caller, Subject busy, Subject shared) {}
+
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<Customer> customers = new ArrayList<>();
+    private final List<Engine> engines = new ArrayList<>();
+    private final List<ClusterFile.Entry> nodes;
+    private final History history;
+    private final Tallyhouse house;
+    private volatile boolean running = true;
+
+    public Clients(List<ClusterFile.Entry> nodes, History history) {
+        this.nodes = nodes;
+        this.history = history;
+        this.house =
+                Tallyhouse.connect(nodes.stream().map(ClusterFile.Entry::url).toList(), TIMEOUTS);
+    }
+
+    /** The cluster must be well until this returns. */
+    public void start(String adminToken, long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        try (Tallyhouse patient =
+                Tallyhouse.connect(nodes.stream().map(ClusterFile.Entry::url).toList())) {
+            for (String name : TENANTS) {
+                TenantCredentials credentials = patient.admin(adminToken).createTenant(name);
+                Tenant owner = patient.tenant(credentials);
+                owner.createNamespace(Subject.NAMESPACE);
+                Tenant tenant = house.tenant(credentials);
+                Caller caller = new Caller(http, nodes, history, tenant, random.split());
+                customers.add(new Customer(caller, create(owner, tenant, "busy"), create(owner, tenant, "shared")));
+            }
+        }
+        for (int index = 0; index < customers.size(); index++) {
+            Customer customer = customers.get(index);
+            Customer neighbour = customers.get((index + 1) % customers.size());
+            startBusy(customer.caller(), customer.busy());
+            startShared(customer.caller(), customer.shared());
+            repeat(customer.caller(), 500, caller -> new Lifecycle(caller)::live);
+            repeat(customer.caller(), 60, caller -> new Lifecycle(caller)::lookUp);
+            repeat(
+                    customer.caller(),
+                    1_000,
+                    caller -> new Trespasser(
+                            caller, customer.busy(), neighbour.caller().fork(), neighbour.busy())::run);
+        }
+    }
+
+    /** Lets each client finish its job, and then reads every file of every table through every node. */
+    public void finish() {
+        running = false;
+        threads.close();
+        for (Customer customer : customers) {
+            for (Subject table : List.of(customer.busy(), customer.shared())) {
+                customer.caller().oneForEachNode().forEach(caller -> new Watcher(caller, table).readEverything());
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        running = false;
+        house.close();
+        http.shutdownNow();
+        for (Engine engine : engines) {
+            engine.close();
+        }
+    }
+
+    private static Subject create(Tenant owner, Tenant tenant, String name) {
+        TableIdentifier table = TableIdentifier.of(Subject.NAMESPACE, name);
+        owner.createTable(table, Subject.SCHEMA, Subject.SPEC, Subject.PROPERTIES);
+        return new Subject(tenant, Patient.get(() -> tenant.table(table)));
+    }
+
+    private void startBusy(Caller parent, Subject table) {
+        for (int twice = 0; twice < 2; twice++) {
+            repeat(parent, 60, caller -> new Writer(caller, table)::append);
+            repeat(parent, 400, caller -> new Writer(caller, table)::rewrite);
+            repeat(parent, 40, caller -> new Watcher(caller, table)::readHead);
+            repeat(parent, 200, caller -> new ObjectRace(caller, table)::run);
+        }
+        repeat(parent, 100, caller -> new Writer(caller, table)::appendByJavaClient);
+        repeat(parent, 200, caller -> new Writer(caller, table)::appendOnBase);
+        repeat(parent, 10_000, caller -> new Writer(caller, table)::appendStaged);
+        repeat(parent, 100, caller -> new Watcher(caller, table)::probeExpiry);
+        repeat(parent, 200, caller -> () -> new Watcher(caller, table).readPinned(500));
+        repeat(parent, 200, caller -> () -> new Watcher(caller, table).readPinned(15_000));
+        repeat(parent, 15_000, caller -> new Watcher(caller, table)::tagAndRestore);
+    }
+
+    /** Iceberg's commits are strict, and would hardly ever land on a busy table. */
+    private void startShared(Caller parent, Subject table) {
+        repeat(parent, 2_000, caller -> new Writer(caller, table)::append);
+        repeat(parent, 3_000, caller -> new Writer(caller, table)::rewrite);
+        repeat(parent, 500, caller -> () -> new Watcher(caller, table).readPinned(3_000));
+        repeat(parent, 8_000, caller -> new Watcher(caller, table)::tagAndRestore);
+        for (ClusterFile.Entry node : nodes) {
+            repeat(parent, 1_000, caller -> {
+                Engine engine = new Engine(caller, table, node);
+                engines.add(engine);
+                List<Runnable> jobs = List.of(engine::scan, engine::append, engine::append, engine::append);
+                return () -> jobs.get(caller.random().nextInt(jobs.size())).run();
+            });
+        }
+    }
+
+    /** A client that meets what it cannot account for stops there, and the run fails. */
+    private void repeat(Caller parent, int restAtMostMs, Function<Caller, Runnable> client) {
+        Caller caller = parent.fork();
+        Runnable job = client.apply(caller);
+        threads.execute(() -> {
+            try {
+                for (; running; caller.rest(restAtMostMs)) {
+                    runUnlessUnavailable(job);
+                }
+            } catch (RuntimeException broken) {
+                history.unexpected("a client stopped: " + Throwables.getStackTraceAsString(broken));
+            }
+        });
+    }
+
+    private static void runUnlessUnavailable(Runnable job) {
+        try {
+            job.run();
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.UNAVAILABLE) {
+                throw failed;
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.tallyhouse.bench.torture.client;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import com.google.common.base.Throwables;
+import io.tallyhouse.bench.torture.history.Event;
+import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.Sent;
+import io.tallyhouse.bench.torture.history.Event.Terms;
+import io.tallyhouse.bench.torture.history.History;
+import io.tallyhouse.bench.torture.history.Rows;
+import io.tallyhouse.bench.torture.history.Span;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.node.local.ClusterFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.slf4j.LoggerFactory;
+
+/** Iceberg's own REST client, on one node. */
+final class Engine implements AutoCloseable {
+    static {
+        // It logs a stack trace for each fault that it meets.
+        ((Logger) LoggerFactory.getLogger("org.apache.iceberg")).setLevel(Level.ERROR);
+    }
+
+    private final Caller caller;
+    private final Subject table;
+    private final String node;
+    private final RESTSessionCatalog catalog;
+
+    Engine(Caller caller, Subject table, ClusterFile.Entry node) {
+        this.caller = caller;
+        this.table = table;
+        this.node = node.id();
+        this.catalog = new RESTSessionCatalog(
+                config -> HTTPClient.builder(config).uri(node.url()).build(),
+                (_, _) -> new EngineFiles(table.handle().storage()));
+        catalog.initialize(
+                "torture",
+                Map.of(
+                        "uri",
+                        node.url().toString(),
+                        "warehouse",
+                        caller.tenant().name(),
+                        "token",
+                        caller.tenant().token(),
+                        "oauth2-server-uri",
+                        node.url() + "/v1/oauth/tokens",
+                        "token-refresh-enabled",
+                        "false",
+                        "rest.auth.type",
+                        "oauth2",
+                        "rest-metrics-reporting-enabled",
+                        "false",
+                        "rest.client.socket-timeout-ms",
+                        "10000"));
+    }
+
+    void append() {
+        List<DataFile> files = List.of(table.uploadRow(), table.uploadRow());
+        unlessDown(() -> {
+                    Transaction transaction = load().newTransaction();
+                    AppendFiles append = transaction.newFastAppend();
+                    files.forEach(append::appendFile);
+                    append.commit();
+                    return transaction;
+                })
+                .ifPresent(transaction ->
+                        commit(transaction, table.rowsIn(files.stream().map(DataFile::location))));
+    }
+
+    /** Plans a scan from the rendered manifests, some time after the load that holds them. */
+    void scan() {
+        History history = caller.history();
+        StorageKeys keys = table.handle().storage().keys();
+        long beginUs = history.nowUs();
+        unlessDown(this::load)
+                .filter(loaded -> loaded.currentSnapshot() != null)
+                .ifPresent(loaded -> {
+                    long snapshotId = loaded.currentSnapshot().sequenceNumber();
+                    history.add(new HeadSeen(history.since(beginUs), node, table.id(), snapshotId));
+                    Keeper hold = new Keeper(
+                            caller,
+                            table,
+                            "iceberg",
+                            snapshotId,
+                            beginUs + TimeUnit.MICROSECONDS.convert(Clients.HOLD),
+                            keys);
+                    caller.rest(3_000);
+                    List<FileScanTask> tasks = new ArrayList<>();
+                    try {
+                        loaded.newScan().planFiles().forEach(tasks::add);
+                    } catch (RuntimeException failure) {
+                        if (!isOutage(failure)) {
+                            hold.failed(history.since(beginUs), failure.toString());
+                        }
+                        return;
+                    }
+                    hold.read(
+                            tasks.stream().map(task -> listed(task.file())).toList(),
+                            tasks.stream()
+                                    .flatMap(task -> task.deletes().stream())
+                                    .map(Engine::listed)
+                                    .distinct()
+                                    .toList(),
+                            Keeper.SAMPLE);
+                });
+    }
+
+    @Override
+    public void close() throws IOException {
+        catalog.close();
+    }
+
+    /** A transaction moves to a newer base when it commits, so it is recorded afterwards, with the snapshot that it built. */
+    private void commit(Transaction transaction, Rows rows) {
+        History history = caller.history();
+        long beginUs = history.nowUs();
+        int status = 200;
+        String complaint = "";
+        try {
+            transaction.commitTransaction();
+        } catch (RuntimeException failure) {
+            status = failure instanceof CommitFailedException ? 409 : Event.SILENCE;
+            complaint = failure.toString();
+        }
+        Span span = history.since(beginUs);
+        long snapshotId = transaction.table().currentSnapshot().sequenceNumber();
+        String key = UUID.randomUUID().toString();
+        history.add(new Sent(span, table.id(), key, "iceberg", Terms.BASE, snapshotId - 1, rows, Rows.NONE, List.of()));
+        history.add(new Answered(span, node, key, status, status == 200 ? snapshotId : 0, complaint));
+    }
+
+    private org.apache.iceberg.Table load() {
+        return catalog.loadTable(
+                SessionCatalog.SessionContext.createEmpty(), table.handle().name());
+    }
+
+    private static <T> Optional<T> unlessDown(Supplier<T> call) {
+        try {
+            return Optional.of(call.get());
+        } catch (RuntimeException failure) {
+            if (isOutage(failure)) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
+    }
+
+    private static boolean isOutage(RuntimeException failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof RESTException
+                        || (cause instanceof RequestException refusal && refusal.failure() == Failure.UNAVAILABLE));
+    }
+
+    private static Listing.File listed(ContentFile<?> file) {
+        return new Listing.File(file.location(), file.dataSequenceNumber());
+    }
+}

@@ -1,0 +1,65 @@
+package io.tallyhouse.bench.torture.client;
+
+import io.tallyhouse.bench.torture.history.Event;
+import io.tallyhouse.bench.torture.history.Event.Got;
+import io.tallyhouse.bench.torture.history.Event.Put;
+import io.tallyhouse.client.storage.StorageKeys;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/** Two writers race for one key with different bytes, and then try again, while a third client reads. */
+record ObjectRace(Caller caller, Subject table) {
+    private static final int WRITERS = 2;
+    private static final int SMALL_BYTES = 2_000;
+    /** Too large for a pack, and more than one chunk. */
+    private static final int LARGE_BYTES = 1_300_000;
+
+    void run() {
+        StorageKeys keys = table.handle().storage().keys();
+        String location = table.handle().location() + "/data/race-" + UUID.randomUUID();
+        int size = caller.random().nextInt(16) == 0 ? LARGE_BYTES : SMALL_BYTES;
+        var _ = Patient.together(caller, WRITERS + 1, (racer, number) -> {
+            byte[] content = new byte[size];
+            racer.random().nextBytes(content);
+            for (int round = 0; round < 2; round++) {
+                if (number < WRITERS) {
+                    put(racer, keys, location, content);
+                }
+                get(racer, keys, location);
+                racer.rest(300);
+            }
+            return number;
+        });
+        if (caller.random().nextBoolean()) {
+            var _ = caller.object("DELETE", keys, location, new byte[0]);
+        }
+        caller.oneForEachNode().forEach(reader -> get(reader, keys, location));
+    }
+
+    private static void put(Caller racer, StorageKeys keys, String location, byte[] content) {
+        Reply reply = racer.object("PUT", keys, location, content);
+        long keptUntilUs = reply.span().beginUs() + TimeUnit.MICROSECONDS.convert(Clients.ORPHAN_GRACE);
+        racer.history()
+                .add(new Put(
+                        reply.span(),
+                        reply.node(),
+                        location,
+                        FileContents.digest(content),
+                        reply.status(),
+                        keptUntilUs));
+    }
+
+    private static void get(Caller reader, StorageKeys keys, String location) {
+        Reply reply = reader.getObject(keys, location);
+        if (reply.status() == 404) {
+            reader.history().add(new Got(reply.span(), reply.node(), location, Event.ABSENT));
+        } else if (reader.expectSuccess(reply, "a read of " + location)) {
+            reader.history()
+                    .add(new Got(
+                            reply.span(),
+                            reply.node(),
+                            location,
+                            FileContents.digest(reply.body().toByteArray())));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.tallyhouse.bench.torture.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.bench.torture.history.Event;
+import io.tallyhouse.bench.torture.history.Span;
+import io.tallyhouse.client.http.Json;
+
+/** The answer to one attempt, or its lack. */
+record Reply(Span span, String node, int status, ByteString body) {
+    /** Whether another attempt might be answered otherwise. */
+    boolean isOpen() {
+        return status == Event.SILENCE || status == 429 || status >= 500;
+    }
+
+    boolean isSuccess() {
+        return status / 100 == 2;
+    }
+
+    JsonNode json() {
+        return Json.read(body.toByteArray());
+    }
+
+    long snapshotId() {
+        return isSuccess() ? json().required("snapshot-id").asLong() : 0;
+    }
+
+    String complaint() {
+        return isSuccess() ? "" : body.toStringUtf8();
+    }
+
+    @Override
+    public String toString() {
+        return "%d from %s at %s %s".formatted(status, node, span, complaint());
+    }
+}

@@ -1,0 +1,111 @@
+package io.tallyhouse.bench.torture.client;
+
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.bench.torture.history.Rows;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Namespace;
+
+/** A table under test. Each file that is uploaded has one row, whose id is new, so a row shows which commit it is of. */
+final class Subject {
+    static final Namespace NAMESPACE = Namespace.of("app");
+    static final Schema SCHEMA = EventFile.schema(2);
+    static final PartitionSpec SPEC = EventFile.spec(SCHEMA);
+    /** An engine's commit gets one try, since the record must know its base. */
+    static final Map<String, String> PROPERTIES =
+            Map.of("history.expire.max-snapshots-to-keep", "20", "commit.retry.num-retries", "0");
+
+    private static final int PARTITIONS = 2;
+    private static final int ID_FIELD = 2;
+
+    private final Table handle;
+    private final String route;
+    private final AtomicInteger nextRow = new AtomicInteger();
+    private final Map<String, FileContents> contents = new ConcurrentHashMap<>();
+
+    Subject(Tenant tenant, Table handle) {
+        this.handle = handle;
+        this.route = tables(tenant) + "/" + handle.name().name();
+    }
+
+    static String prefix(Tenant tenant) {
+        return "/v1/" + tenant.name();
+    }
+
+    static String tables(Tenant tenant) {
+        return prefix(tenant) + "/namespaces/" + NAMESPACE + "/tables";
+    }
+
+    Table handle() {
+        return handle;
+    }
+
+    String id() {
+        return handle.uuid().toString();
+    }
+
+    String route(String rest) {
+        return route + rest;
+    }
+
+    /** By location: what was written here, and what readers have found in the files that compaction wrote. */
+    Map<String, FileContents> contents() {
+        return contents;
+    }
+
+    Rows rowsIn(Stream<String> locations) {
+        return Rows.of(locations
+                .flatMap(location -> Objects.requireNonNull(contents.get(location)).rows().stream())
+                .mapToInt(Integer::intValue));
+    }
+
+    DataFile uploadRow() {
+        int row = nextRow.getAndIncrement();
+        String location = handle.location() + "/data/row-" + row + ".parquet";
+        return DataFiles.builder(SPEC)
+                .withPath(location)
+                .withFileSizeInBytes(upload(location, row))
+                .withPartition(partitionOf(row))
+                .withRecordCount(1)
+                .build();
+    }
+
+    DeleteFile uploadDeleteOf(int row) {
+        String location = handle.location() + "/data/delete-" + UUID.randomUUID() + ".parquet";
+        return FileMetadata.deleteFileBuilder(SPEC)
+                .ofEqualityDeletes(ID_FIELD)
+                .withPath(location)
+                .withFileSizeInBytes(upload(location, row))
+                .withPartition(partitionOf(row))
+                .withRecordCount(1)
+                .build();
+    }
+
+    private int upload(String location, int row) {
+        byte[] parquet = new EventFile(row, TimeUnit.DAYS.toMicros(row % PARTITIONS), 2, 1).parquet();
+        contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row)));
+        handle.storage().put(location, parquet);
+        return parquet.length;
+    }
+
+    private static PartitionData partitionOf(int row) {
+        PartitionData partition = new PartitionData(SPEC.partitionType());
+        partition.set(0, row % PARTITIONS);
+        return partition;
+    }
+}

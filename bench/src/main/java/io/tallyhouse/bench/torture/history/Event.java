@@ -1,0 +1,73 @@
+package io.tallyhouse.bench.torture.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One thing that a client sent or got back. A table is named by its UUID, and a status is HTTP's. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+    /** The status of a request that got no answer. */
+    int SILENCE = 0;
+
+    /** In place of a table or an object's content: there is none. */
+    String ABSENT = "";
+
+    /** In place of a table: a listing has the name, and does not say whose it is. */
+    String LISTED = "listed";
+
+    Span span();
+
+    /** What a commit's snapshot id means. */
+    enum Terms {
+        ANY_HEAD,
+        BASE,
+        READ,
+        RESTORE
+    }
+
+    /** A commit, before its first attempt. */
+    record Sent(
+            Span span,
+            String table,
+            String key,
+            String client,
+            Terms terms,
+            long snapshotId,
+            Rows added,
+            Rows removed,
+            List<String> removedPaths)
+            implements Event {}
+
+    /** One attempt of a commit. */
+    record Answered(Span span, String node, String key, int status, long snapshotId, String message) implements Event {}
+
+    record HeadSeen(Span span, String node, String table, long snapshotId) implements Event {}
+
+    /** All the rows of a snapshot. The count includes any repeats. */
+    record RowsSeen(Span span, String table, String client, long snapshotId, Rows rows, int count) implements Event {}
+
+    /** A request for a snapshot that may have expired. */
+    record Probed(Span span, String node, String table, long snapshotId, int status) implements Event {}
+
+    /** A read of what a pin, tag or hold keeps until at least that time. An empty failure means that all was well. */
+    record Kept(Span span, String table, long snapshotId, String keeper, long untilUs, String failure)
+            implements Event {}
+
+    /** A create, rename or drop succeeded, and gave the name to this table. One name's changes never overlap. */
+    record Named(Span span, String name, String table) implements Event {}
+
+    record NameSeen(Span span, String node, String name, String table) implements Event {}
+
+    /** One attempt to write an object, which the orphan sweep may not delete before that time. */
+    record Put(Span span, String node, String key, String content, int status, long keptUntilUs) implements Event {}
+
+    record Got(Span span, String node, String key, String content) implements Event {}
+
+    /** One tenant asked for what is another's. */
+    record Trespass(Span span, String node, String request, int status) implements Event {}
+
+    record Struck(Span span, String fault) implements Event {}
+
+    /** What is wrong whatever else happened, such as a refusal that nothing could have caused. */
+    record Unexpected(Span span, String detail) implements Event {}
+}
