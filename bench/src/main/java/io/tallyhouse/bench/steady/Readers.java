@@ -1,6 +1,7 @@
 package io.tallyhouse.bench.steady;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.bench.load.Background;
 import io.tallyhouse.bench.load.Fleet;
@@ -36,14 +37,20 @@ public record Readers(Fleet fleet, Background background, Duration retention) {
     /** As an engine does: it loads the table, then follows the manifest list and manifests in the store. */
     public void readThroughIceberg() throws IOException {
         Table table = pick();
+        Stopwatch sinceLoad = Stopwatch.createStarted();
         TableMetadata metadata = table.load();
         if (metadata.currentSnapshot() != null) {
             BaseTable view = new BaseTable(
                     new StaticTableOperations(metadata, new StorageFileIO(table.storage())),
                     table.name().toString());
-            expect(
-                    Long.parseLong(metadata.currentSnapshot().summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)),
-                    IcebergGenerics.read(view).build());
+            try {
+                expect(
+                        Long.parseLong(metadata.currentSnapshot().summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)),
+                        IcebergGenerics.read(view).build());
+            } catch (RuntimeException failed) {
+                // Past the hold, a missing file is the slow reader's fault; within it, the server's.
+                throw new IOException(sinceLoad + " after a load with a hold of " + retention + ": " + failed, failed);
+            }
         }
         background.pause(Duration.ofSeconds(1));
     }
