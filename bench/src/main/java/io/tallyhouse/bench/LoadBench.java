@@ -16,13 +16,11 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.util.JsonUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,7 +41,14 @@ final class LoadBench extends Benchmark {
     @Option(names = "--loads", paramLabel = "N", description = "Commits and loads to time (default: ${DEFAULT-VALUE}).")
     int loads = 1000;
 
-    record LoadReport(long files, long listedFiles, int manifests, Latency load, Latency loadAndList)
+    record LoadReport(
+            long files,
+            long listedFiles,
+            int manifests,
+            long firstLoadMs,
+            long firstLoadAndListMs,
+            Latency load,
+            Latency loadAndList)
             implements Report {
         @Override
         public boolean passed() {
@@ -53,6 +58,8 @@ final class LoadBench extends Benchmark {
         @Override
         public void print(PrintWriter out) {
             WriterReport.line(out, "files", "%,d of %,d, in %d manifests".formatted(listedFiles, files, manifests));
+            WriterReport.line(
+                    out, "first load", "%,d ms, and %,d with its list".formatted(firstLoadMs, firstLoadAndListMs));
             WriterReport.line(out, "load", load);
             WriterReport.line(out, "with its list", loadAndList);
         }
@@ -68,8 +75,10 @@ final class LoadBench extends Benchmark {
         Table table = fill(target);
         StorageFileIO io = new StorageFileIO(table.storage());
         long startNanos = System.nanoTime();
-        List<ManifestFile> manifests = table.load().currentSnapshot().allManifests(io);
-        target.progress().printf("The first rendering took %,d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
+        var first = table.load().currentSnapshot();
+        long firstLoadMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        List<ManifestFile> manifests = first.allManifests(io);
+        long firstLoadAndListMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
 
         LongStream.Builder loadNanos = LongStream.builder();
         LongStream.Builder listNanos = LongStream.builder();
@@ -88,6 +97,8 @@ final class LoadBench extends Benchmark {
                 (long) files + loads,
                 listed,
                 manifests.size(),
+                firstLoadMs,
+                firstLoadAndListMs,
                 Latency.of(loadNanos.build()),
                 Latency.of(listNanos.build()));
     }
@@ -123,8 +134,6 @@ final class LoadBench extends Benchmark {
         EventFile file = new EventFile(serial, TimeUnit.SECONDS.toMicros((long) serial * SECONDS_PER_FILE), COLUMNS, 1);
         byte[] content = file.parquet();
         table.storage().put(file.location(table.location()), content);
-        StringBuilder json = new StringBuilder();
-        file.describe(json, table.location(), content.length);
-        return (DataFile) JsonUtil.parse(json.toString(), node -> ContentFileParser.fromJson(node, table.spec()));
+        return file.dataFile(table.location(), content.length, table.spec());
     }
 }

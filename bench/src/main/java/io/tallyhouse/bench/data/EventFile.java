@@ -7,9 +7,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * A small file of events that follows from a few numbers, so that nothing need be kept between its upload and its
@@ -76,6 +79,12 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
                 "upper-bounds",
                 column -> HEX.formatHex(json.append('"'), upperBound(column)).append('"'));
         json.append('}');
+    }
+
+    public DataFile dataFile(String tableLocation, int sizeBytes, PartitionSpec spec) {
+        StringBuilder json = new StringBuilder();
+        describe(json, tableLocation, sizeBytes);
+        return (DataFile) JsonUtil.parse(json.toString(), node -> ContentFileParser.fromJson(node, spec));
     }
 
     static String columnName(int column) {

@@ -34,9 +34,13 @@ public record Verdict(boolean passed, long acknowledged, long problemCount, List
                 .stream()
                 .flatMap(List::stream)
                 .toList();
+        return of(ledger.acknowledged(), problems);
+    }
+
+    public static Verdict of(long acknowledged, List<String> problems) {
         return new Verdict(
                 problems.isEmpty(),
-                ledger.acknowledged(),
+                acknowledged,
                 problems.size(),
                 problems.stream().limit(LISTED_PROBLEMS).toList());
     }
