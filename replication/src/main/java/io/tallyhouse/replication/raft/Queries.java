@@ -76,7 +76,14 @@ final class Queries {
 
     private void runAll(List<RequestQueue.Request> requests) {
         LogPosition position = clock.now();
-        RowSnapshot snapshot = rows.snapshot();
+        RowSnapshot snapshot;
+        try {
+            snapshot = rows.snapshot();
+        } catch (RuntimeException problem) {
+            halt.accept(problem);
+            queue.answer(requests, Replies.NOT_LEADER);
+            return;
+        }
         AtomicInteger running = new AtomicInteger(requests.size());
         for (RequestQueue.Request request : requests) {
             context.platform().queries().execute(() -> {

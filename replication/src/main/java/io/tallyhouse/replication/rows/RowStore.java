@@ -23,8 +23,6 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatchWithIndex;
-import org.rocksdb.WriteOptions;
 
 /**
  * One group's RocksDB. Its own log is off: after a crash it is at some earlier entry, and the shared log has the
@@ -35,15 +33,21 @@ public final class RowStore {
     private static final byte[] APPLIED_KEY = {(byte) 0xFF};
 
     private final RocksDB database;
-    private final WriteBatchWithIndex batch = new WriteBatchWithIndex(true);
+    private final BatchRows rows;
     private final ReadOptions readOptions = new ReadOptions();
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final AtomicInteger users = new AtomicInteger(1);
     private final CompletableFuture<Void> unused = new CompletableFuture<>();
     private volatile Applied applied = Applied.getDefaultInstance();
 
+    /** What the database has been given; the entries since then are in {@link #rows}. */
+    private Applied stored = Applied.getDefaultInstance();
+
+    /** An entry failed partway, so nothing more may be stored or read. */
+    private boolean broken;
+
     private RowStore(Path directory, RocksTuning tuning) throws RocksDBException {
         database = RocksDB.open(tuning.options(), directory.toString());
+        rows = new BatchRows(database, readOptions);
     }
 
     /** Makes the rows of a group that has applied nothing. */
@@ -51,7 +55,7 @@ public final class RowStore {
         try {
             RowStore store = new RowStore(directory, tuning);
             try {
-                store.write(Applied.newBuilder()
+                store.advance(Applied.newBuilder()
                         .setFormatVersion(FORMAT_VERSION)
                         .setMembers(founders)
                         .build());
@@ -71,7 +75,7 @@ public final class RowStore {
         try {
             RowStore store = new RowStore(directory, tuning);
             try {
-                store.applied = store.readApplied(directory);
+                store.resumeFrom(store.readApplied(directory));
                 return store;
             } catch (RocksDBException | RuntimeException problem) {
                 store.closeNow();
@@ -98,8 +102,8 @@ public final class RowStore {
         return applied;
     }
 
-    /** Applies the next entry in one write, and returns the replies to its commands. */
-    public List<ByteString> apply(Entry entry, StateMachine machine) {
+    /** Applies the next entry, and returns the replies to its commands. */
+    public synchronized List<ByteString> apply(Entry entry, StateMachine machine) {
         if (entry.getIndex() != applied.getIndex() + 1) {
             throw new IllegalStateException(
                     "entry %d cannot follow %d".formatted(entry.getIndex(), applied.getIndex()));
@@ -109,28 +113,26 @@ public final class RowStore {
                 entry.getIndex(),
                 Math.max(applied.getLogTimeMs(), commands.getLogTimeMs()),
                 Math.max(applied.getWallTimeMs(), commands.getWallTimeMs()));
-        try {
-            BatchRows rows = new BatchRows(database, batch, readOptions);
-            List<ByteString> replies = new ArrayList<>(commands.getCommandsCount());
-            for (ByteString command : commands.getCommandsList()) {
-                replies.add(rows.run(() -> machine.apply(command, position, rows)));
-            }
-            write(applied.toBuilder()
-                    .setIndex(entry.getIndex())
-                    .setTerm(entry.getTerm())
-                    .setLogTimeMs(position.logTimeMs())
-                    .setWallTimeMs(position.wallTimeMs())
-                    .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
-                    .build());
-            return replies;
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
-        } finally {
-            batch.clear();
+        requireWhole();
+        broken = true;
+        List<ByteString> replies = new ArrayList<>(commands.getCommandsCount());
+        for (ByteString command : commands.getCommandsList()) {
+            replies.add(rows.run(() -> machine.apply(command, position, rows)));
         }
+        broken = false;
+        advance(applied.toBuilder()
+                .setIndex(entry.getIndex())
+                .setTerm(entry.getTerm())
+                .setLogTimeMs(position.logTimeMs())
+                .setWallTimeMs(position.wallTimeMs())
+                .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
+                .build());
+        return replies;
     }
 
-    public RowSnapshot snapshot() {
+    public synchronized RowSnapshot snapshot() {
+        requireWhole();
+        store();
         use();
         return new RowSnapshot(database, this::release);
     }
@@ -152,7 +154,7 @@ public final class RowStore {
     public void flush(LongConsumer flushedThrough) {
         use();
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
-            long index = applied.getIndex();
+            long index = store();
             database.flush(options);
             flushedThrough.accept(index);
         } catch (RocksDBException problem) {
@@ -166,7 +168,7 @@ public final class RowStore {
     public long checkpoint(Path directory) {
         use();
         try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            long index = applied.getIndex();
+            long index = store();
             checkpoint.createCheckpoint(directory.toString());
             return index;
         } catch (RocksDBException problem) {
@@ -184,18 +186,21 @@ public final class RowStore {
 
     /** For a store that no other thread has seen. */
     public void closeNow() {
-        database.close();
-        batch.close();
-        readOptions.close();
-        writeOptions.close();
+        try {
+            store();
+        } finally {
+            database.close();
+            rows.close();
+            readOptions.close();
+        }
     }
 
     private Applied readApplied(Path directory) throws RocksDBException {
-        byte[] stored = database.get(APPLIED_KEY);
-        if (stored == null) {
+        byte[] row = database.get(APPLIED_KEY);
+        if (row == null) {
             throw new DamagedException(directory + " does not say what it has applied");
         }
-        Applied found = Messages.parse(Applied.parser(), ByteString.copyFrom(stored));
+        Applied found = Messages.parse(Applied.parser(), ByteString.copyFrom(row));
         if (found.getFormatVersion() != FORMAT_VERSION) {
             throw new IllegalStateException("%s has format version %d, but this release reads only %d"
                     .formatted(directory, found.getFormatVersion(), FORMAT_VERSION));
@@ -203,10 +208,36 @@ public final class RowStore {
         return found;
     }
 
-    private void write(Applied next) throws RocksDBException {
-        batch.put(APPLIED_KEY, next.toByteArray());
-        database.write(writeOptions, batch);
+    private synchronized void resumeFrom(Applied found) {
+        applied = found;
+        stored = found;
+    }
+
+    private synchronized void advance(Applied next) {
         applied = next;
+        if (rows.isFull()) {
+            store();
+        }
+    }
+
+    /** Brings the database up to the last applied entry, if it can be, and returns the index that it is at. */
+    private synchronized long store() {
+        if (!broken && !stored.equals(applied)) {
+            try {
+                rows.store(APPLIED_KEY, applied.toByteArray());
+                stored = applied;
+            } catch (RocksDBException problem) {
+                broken = true;
+                throw RocksErrors.unchecked(problem);
+            }
+        }
+        return stored.getIndex();
+    }
+
+    private void requireWhole() {
+        if (broken) {
+            throw Failure.UNAVAILABLE.because("the replica has stopped on an error");
+        }
     }
 
     private void use() {
