@@ -60,8 +60,12 @@ final class Restore {
                 try {
                     return committer.apply(commit(keys));
                 } catch (RequestException refused) {
-                    if (refused.failure() != Failure.CONFLICT || attempt == MAX_ATTEMPTS) {
+                    if (refused.failure() != Failure.CONFLICT) {
                         throw refused;
+                    }
+                    if (attempt == MAX_ATTEMPTS) {
+                        // Not a conflict, which would be final: a copy of this request elsewhere may still land.
+                        throw Failure.UNAVAILABLE.because("other commits kept overtaking the restore", refused);
                     }
                 }
             }

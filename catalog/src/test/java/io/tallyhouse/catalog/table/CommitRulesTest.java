@@ -192,6 +192,22 @@ final class CommitRulesTest {
         assertRefused(Failure.INVALID, "missing", () -> racing.append(file));
     }
 
+    /** A 409 would tell the client that no copy of its request can land, and a copy on another node still could. */
+    @Test
+    void aRestoreThatKeepsBeingOvertakenIsRefusedOnlyForNow() {
+        table.append(table.data("a"));
+        var catalog = table.memory.catalog();
+        Restore restore = new Restore(catalog.tables(), catalog.pins(), table.ref, 1);
+
+        assertRefused(
+                Failure.UNAVAILABLE,
+                "overtaking",
+                () -> restore.run(List.of(key("restore")), commit -> {
+                    table.append(table.data("after" + commit.getBaseSnapshotId()));
+                    return catalog.commits().commit(table.ref, commit);
+                }));
+    }
+
     @Test
     void aLateCreateRevivesNothing() {
         long deadlineMs = table.memory.lifecycle().naming(table.id).logTimeMs() + 10_000;
