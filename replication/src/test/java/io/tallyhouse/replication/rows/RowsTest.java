@@ -80,6 +80,11 @@ class RowsTest {
     @Test
     void aFailedCommandWritesNothing() {
         assertThatThrownBy(() -> apply(rows -> put(rows, 1) + put(rows, 0xFF))).hasMessageContaining("reserved");
+        assertThatThrownBy(() -> apply(RowsTest::listing)).hasMessageContaining("stopped");
+        assertThatThrownBy(store::snapshot).hasMessageContaining("stopped");
+        store.flush(index -> assertThat(index).isZero());
+        store.closeNow();
+        store = RowStore.open(directory, tuning);
 
         assertThat(store.applied().getIndex()).isZero();
         assertThat(apply(RowsTest::listing)).isEmpty();
