@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +55,7 @@ final class ChoreLoop implements AutoCloseable {
         this.metrics = metrics;
         this.name = plan.chore().name().toLowerCase(Locale.ROOT);
         this.threads =
-                Executors.newCachedThreadPool(plan.threads().name(name + "-", 0).factory());
+                Executors.newCachedThreadPool(threadFactory(plan.threads().name(name + "-", 0)));
         this.freeSlots = new Semaphore(plan.slots());
     }
 
@@ -67,6 +68,17 @@ final class ChoreLoop implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private static ThreadFactory threadFactory(Thread.Builder builder) {
+        ThreadFactory factory = builder.factory();
+        if (builder instanceof Thread.Builder.OfVirtual) {
+            return factory;
+        }
+        return work -> factory.newThread(() -> {
+            Niceness.lowerThisThread();
+            work.run();
+        });
     }
 
     private void dispatch() {
