@@ -5,6 +5,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Groups;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -21,12 +22,17 @@ public final class Housekeeper implements AutoCloseable {
     private static final Duration IDLE_WAIT = Duration.ofMillis(500);
     private static final Duration REPORT_PERIOD = Duration.ofSeconds(2);
 
+    /** Most of a step's time is two round trips, in which the shard is already free for commits. */
+    private static final int REST_DIVISOR = 4;
+
     private final TableShards shards;
     private final Groups groups;
     private final ShardGauges gauges;
     private final Set<Integer> attended = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("housekeeper").factory());
+
+    private volatile Map<Integer, Duration> backlogs = Map.of();
 
     public Housekeeper(TableShards shards, Groups groups, MeterRegistry metrics) {
         this.shards = shards;
@@ -38,6 +44,11 @@ public final class Housekeeper implements AutoCloseable {
         threads.execute(() -> repeat(() -> true, this::attendNewShards));
         threads.execute(() -> repeat(() -> true, this::report));
         return this;
+    }
+
+    /** By tenant id, how far expiry or collection is behind in the shards led here, if by a minute or more. */
+    public Map<Integer, Duration> backlogs() {
+        return backlogs;
     }
 
     @Override
@@ -57,14 +68,15 @@ public final class Housekeeper implements AutoCloseable {
         return IDLE_WAIT;
     }
 
-    /** Rests after a step for as long as it took, so a backlog takes less of a shard the busier that shard is. */
+    /** Rests after a step for a share of its time, so a backlog takes less of a shard the busier that shard is. */
     private Duration tidy(int shard) {
         long startNanos = System.nanoTime();
-        return shards.tidy(shard) ? Duration.ofNanos(System.nanoTime() - startNanos) : IDLE_WAIT;
+        return shards.tidy(shard) ? Duration.ofNanos((System.nanoTime() - startNanos) / REST_DIVISOR) : IDLE_WAIT;
     }
 
     private Duration report() {
         gauges.refresh(ledShards());
+        backlogs = TenantBacklogs.of(shards.client(), ledShards());
         return REPORT_PERIOD;
     }
 

@@ -50,7 +50,8 @@ final class ShardGauges {
             Gauge.builder(
                             "tallyhouse.backlog.age",
                             () -> backlog(queue)
-                                            .mapToLong(TableReply::getTimeMs)
+                                            .flatMap(due -> due.getWaitedMsList().stream())
+                                            .mapToLong(Long::longValue)
                                             .max()
                                             .orElse(0)
                                     / 1000.0)

@@ -108,6 +108,10 @@ public final class MemoryCatalog {
         }
     }
 
+    Map<Integer, Duration> backlogs() {
+        return TenantBacklogs.of(shards.client(), catalog().shards().get());
+    }
+
     public Census census(int shard) {
         return ShardGauges.census(shards.client(), shard);
     }

@@ -188,6 +188,20 @@ final class RetentionTest {
                 .contains(1, 2);
     }
 
+    @Test
+    void aTenantWhoseUpkeepWaitsIsNamedUntilItIsDone() {
+        EventsTable table = new EventsTable(EventsTable.keepingLast(1));
+        table.append(table.data("a"));
+        table.commitAfterReading(1, draft(Operation.DELETE, List.of(), "a"));
+        assertThat(table.memory.backlogs()).isEmpty();
+
+        table.memory.advance(Duration.ofMinutes(5));
+        assertThat(table.memory.backlogs()).containsOnlyKeys(1);
+        table.collect();
+
+        assertThat(table.memory.backlogs()).isEmpty();
+    }
+
     private static void render(EventsTable table, long snapshotId, List<String> added, List<String> reused) {
         RenderingDraft.Builder draft = RenderingDraft.newBuilder()
                 .setRendering(Rendering.newBuilder().setSnapshotId(snapshotId).setName("list"))

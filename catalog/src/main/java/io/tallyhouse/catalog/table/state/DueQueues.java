@@ -55,7 +55,7 @@ final class DueQueues {
         }
     }
 
-    /** The tables that are due, and how long the oldest of them has been. */
+    /** The tables that are due, and how long each has been. */
     static TableReply.Builder due(Rows rows, int shard, TableQuery.Due query, LogPosition now) {
         TableReply.Builder reply = TableReply.newBuilder();
         byte[] turn = prefix(query.getQueue()).addInt(query.getAfterTenant()).end();
@@ -71,12 +71,15 @@ final class DueQueues {
                 byte[] key = cursor.key();
                 int tenant = Key.intAt(key, TENANT_OFFSET);
                 long dueMs = Key.longAt(key, TIME_OFFSET);
-                if (isDue(dueMs, now)) {
+                boolean due = isDue(dueMs, now);
+                if (due) {
                     reply.addTablesBuilder()
                             .setTenant(tenant)
                             .setShard(shard)
                             .setSerial(Key.longAt(key, SERIAL_OFFSET));
-                    reply.setTimeMs(Math.max(reply.getTimeMs(), now.logTimeMs() - dueMs));
+                    reply.addWaitedMs(now.logTimeMs() - dueMs);
+                }
+                if (due && !query.getOneATenant()) {
                     cursor.next();
                 } else {
                     cursor.seek(prefix(query.getQueue()).addInt(tenant).end());

@@ -1,24 +1,19 @@
 package io.tallyhouse.catalog.table.state;
 
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers each keyed request's answer, so that a resend gets it again and changes nothing. */
 final class RequestKeys {
-    private static final Pattern UUID_V7 =
-            Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
-
     private RequestKeys() {}
 
-    /** Longer than promised, so that a forgotten key looks too old even from a client whose clock runs ahead. */
     static long keptMs(TableView table) {
-        return table.policy.getKeyLifetimeMs() + table.policy.getKeyLifetimeMs() / 10;
+        return KeyLifetimes.keptMs(table.policy.getKeyLifetimeMs());
     }
 
     /** Null if the request is new. A key that is too old to tell, or was used for another request, is refused. */
@@ -36,7 +31,8 @@ final class RequestKeys {
         if (answer.getKnownKeysCount() > 0) {
             return answer.build();
         }
-        keys.forEach(key -> requireRecent(table, key.getKey()));
+        keys.forEach(key ->
+                KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs()));
         return null;
     }
 
@@ -58,16 +54,6 @@ final class RequestKeys {
 
     static void forget(TableEdit table, String key) {
         table.delete(key(table, key));
-    }
-
-    private static void requireRecent(TableView table, String key) {
-        Matcher uuid = UUID_V7.matcher(key);
-        if (uuid.matches()
-                && Long.parseLong(uuid.group(1) + uuid.group(2), 16)
-                        < table.now.wallTimeMs() - table.policy.getKeyLifetimeMs()) {
-            throw Failure.EXPIRED.because(
-                    "key '%s' is too old to tell whether its request was applied; check the table".formatted(key));
-        }
     }
 
     private static Key key(TableView table, String key) {
