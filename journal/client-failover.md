@@ -29,6 +29,9 @@ The `Commit` object remembers the doubt, because a caller's own resend can meet 
 - The first version used `HttpClient.sendAsync`, which completes its futures on the common pool. On 2 cores, callers in a
   parallel stream blocked that whole pool while waiting for replies that only it could deliver, and timed out. Each attempt is now
   a blocking send on a virtual thread.
+- On 2 cores, virtual threads that wrote their first Parquet files together deadlocked. Hadoop's `JobConf` initializer locks
+  every live configuration, and it and its waiters pinned both carriers. That class is now initialized alone, beforehand.
+  With 32 threads on 2 carriers, 2 of 10 fresh JVMs hung before the change, and none of 50 after.
 - Rows were first filtered with Iceberg's evaluator, which orders null below everything. `x < 5` then returned a null row, unless
   pruning had skipped its file: the answer depended on the file layout. The client now compares as SQL does.
 

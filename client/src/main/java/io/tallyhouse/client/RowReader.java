@@ -27,6 +27,7 @@ import org.apache.iceberg.io.InputFile;
 /** Turns a listing into rows: by field id, without deleted rows, and filtered exactly. */
 record RowReader(FileListing listing, Expression filter, Storage storage) {
     CloseableIterable<Record> rows() {
+        HadoopClasses.initialize();
         // The listing gives every delete file before any data file.
         Map<String, ListedFile> deletes = new HashMap<>();
         return CloseableIterable.concat(FluentIterable.from(listing).transform(listed -> {

@@ -38,6 +38,7 @@ final class RowWriter implements AutoCloseable {
     RowWriter(Layout layout, Storage storage) throws IOException {
         this.layout = layout;
         this.storage = storage;
+        HadoopClasses.initialize();
     }
 
     List<DataFile> write(Iterable<? extends Record> rows) throws IOException {

@@ -4,6 +4,7 @@ import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.http.RawRequest;
 import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.HadoopClasses;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -37,6 +38,7 @@ public final class Target implements AutoCloseable {
         this.adminToken = adminToken;
         this.progress = progress;
         this.own = own;
+        HadoopClasses.initialize();
         // Preparation keeps the cluster busy on purpose, and a slow answer is then no reason to ask twice.
         this.house = Tallyhouse.connect(urls, new Timeouts(Duration.ofSeconds(3), Duration.ofMinutes(2)));
     }
