@@ -992,6 +992,7 @@ components:
         record-count: {type: integer}
         file-size-in-bytes: {type: integer}
         data-sequence-number: {type: integer, description: 'Always in a listing. In a commit, only a replace may give it'}
+        upload-receipt: {type: string, description: 'Only in a commit, and optional: the Tallyhouse-Upload-Receipt header of the reply to the upload. It spares a look-up in the store'}
         column-sizes: {$ref: '#/components/schemas/ColumnMap'}
         value-counts: {$ref: '#/components/schemas/ColumnMap'}
         null-value-counts: {$ref: '#/components/schemas/ColumnMap'}

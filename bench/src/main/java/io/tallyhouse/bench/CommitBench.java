@@ -57,6 +57,9 @@ final class CommitBench extends Benchmark {
     @Option(names = "--via-any-node", description = "Send each commit to a random node, not to its shard's leader.")
     boolean viaAnyNode;
 
+    @Option(names = "--no-receipts", description = "Leave out upload receipts, so each file is looked up in the store.")
+    boolean noReceipts;
+
     @Option(names = "--property", paramLabel = "KEY=VALUE", description = "A property for every table.")
     Map<String, String> properties = new LinkedHashMap<>();
 
@@ -96,7 +99,8 @@ final class CommitBench extends Benchmark {
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        TimedRun run = TimedRun.prepare(target, workload, properties, new Writers.Style(liveUploads, viaAnyNode));
+        TimedRun run =
+                TimedRun.prepare(target, workload, properties, new Writers.Style(liveUploads, viaAnyNode, !noReceipts));
         return new CommitReport(run.measure(RunClock.startingSoon(workload)), run.check(0));
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -7,9 +8,12 @@ import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.apache.iceberg.ContentFile;
@@ -96,13 +100,27 @@ public final class Commit {
         }
     }
 
-    /** The body of the request. */
+    /** The body of the request, with no upload receipts. */
     public ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs) {
+        return toJson(table, specs, _ -> Optional.empty());
+    }
+
+    ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs, Function<String, Optional<String>> receipts) {
         ObjectNode json = fields.deepCopy().put("table-uuid", table.toString());
         ArrayNode files = json.putArray("add-files");
-        added.forEach(
-                file -> files.addRawValue(new RawValue(ContentFileParser.toJson(file, specs.apply(file.specId())))));
+        for (ContentFile<?> file : added) {
+            String described = ContentFileParser.toJson(file, specs.apply(file.specId()));
+            files.addRawValue(new RawValue(receipts.apply(file.location())
+                    .map(receipt -> withReceipt(described, receipt))
+                    .orElse(described)));
+        }
         return json;
+    }
+
+    /** Iceberg's writer gives only a whole object, so the field goes in after its opening brace. */
+    private static String withReceipt(String file, String receipt) {
+        String quoted = new String(JsonStringEncoder.getInstance().quoteAsString(receipt));
+        return "{\"" + UploadReceipts.FIELD + "\":\"" + quoted + "\"," + file.substring(1);
     }
 
     private static Commit of(String operation, List<? extends ContentFile<?>> added, List<String> removedPaths) {

@@ -141,7 +141,11 @@ public final class Table {
     /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
     public long commit(Commit commit) {
         return commit.send(() -> snapshotId(rest.send(
-                "POST", route.to("commits"), commit.toJson(uuid(), this::spec), Resend.WITH_KEY, commit.key())));
+                "POST",
+                route.to("commits"),
+                commit.toJson(uuid(), this::spec, storage::takeReceipt),
+                Resend.WITH_KEY,
+                commit.key())));
     }
 
     /** Makes a new snapshot with the files of a retained or tagged one, and returns its id. */

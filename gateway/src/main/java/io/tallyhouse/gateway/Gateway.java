@@ -27,6 +27,7 @@ import io.tallyhouse.gateway.routes.TagRoutes;
 import io.tallyhouse.gateway.routes.TenantRoutes;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
@@ -72,7 +73,7 @@ public final class Gateway implements AutoCloseable {
         FileListing files = new FileListing(backend.catalog().tables(), paging);
         Routes routes = new Routes();
         List<RouteSet> own = List.of(
-                new CommitRoutes(backend, node),
+                new CommitRoutes(backend, node, new UploadReceipts(secrets.cluster())),
                 new TableRoutes(backend, node),
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** A real gateway on a loopback port, over real shards whose rows and store are in memory. */
 public final class TestGateway implements AutoCloseable {
     public static final String ADMIN_TOKEN = "the operator's token";
+    public static final ClusterSecret SECRET = new ClusterSecret("a cluster secret that is long enough");
     public static final int SHARDS = 3;
 
     private final MemoryGroups groups = new MemoryGroups();
@@ -65,7 +66,7 @@ public final class TestGateway implements AutoCloseable {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 backend,
                 new NodeView(cluster, groups, () -> true, cluster::status, () -> "up 1\n"),
-                new Gateway.Secrets(new ClusterSecret("a cluster secret that is long enough"), ADMIN_TOKEN),
+                new Gateway.Secrets(SECRET, ADMIN_TOKEN),
                 more.apply(backend, store),
                 settings,
                 metrics);

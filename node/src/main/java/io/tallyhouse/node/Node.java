@@ -21,6 +21,7 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.PortRange;
 import io.tallyhouse.replication.Groups;
@@ -106,7 +107,14 @@ final class Node implements AutoCloseable {
         SignedCredentials credentials = new SignedCredentials(config.secret());
         IcebergService iceberg = new IcebergService(catalog, objects, settings);
         own(S3Server.start(
-                config.s3ListenAddress(), objects, iceberg.renderedObjects(), credentials, settings, clock, metrics));
+                config.s3ListenAddress(),
+                objects,
+                iceberg.renderedObjects(),
+                credentials,
+                new UploadReceipts(config.secret()),
+                settings,
+                clock,
+                metrics));
         Backend backend = new Backend(
                 catalog,
                 home,

@@ -2,6 +2,7 @@ package io.tallyhouse.tests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +97,19 @@ class CommitsIT {
                 assertThat(through.files().paths()).hasSize(count);
             }
         }
+    }
+
+    @Test
+    void theClientGivesAReceiptOnceAndThenLeavesTheFileToALookUp() {
+        DataFile file = table.write(Events.rows(1)).getFirst();
+        Commit wrongSize = Commit.append(List.of(DataFiles.builder(table.spec())
+                .copy(file)
+                .withFileSizeInBytes(file.fileSizeInBytes() + 1)
+                .build()));
+
+        assertThatThrownBy(() -> table.commit(wrongSize)).hasMessageContaining("upload-receipt gives a size");
+        assertThatThrownBy(() -> table.commit(wrongSize)).hasMessageContaining("has a size");
+        assertThat(table.commit(Commit.append(List.of(file)))).isEqualTo(1);
     }
 
     @Test

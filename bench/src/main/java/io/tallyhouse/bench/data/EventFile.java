@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.data;
 
+import io.tallyhouse.model.store.UploadReceipts;
 import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small file of events that follows from a few numbers, so that nothing need be kept between its upload and its
@@ -59,7 +61,7 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
     }
 
     /** Iceberg's JSON for this file, with true statistics for every column. */
-    public void describe(StringBuilder json, String tableLocation, int sizeBytes) {
+    public void describe(StringBuilder json, String tableLocation, int sizeBytes, @Nullable String receipt) {
         json.append("{\"content\":\"data\",\"file-format\":\"parquet\",\"spec-id\":0,\"file-path\":\"")
                 .append(location(tableLocation))
                 .append("\",\"partition\":[\"")
@@ -68,6 +70,9 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
                 .append(rows)
                 .append(",\"file-size-in-bytes\":")
                 .append(sizeBytes);
+        if (receipt != null) {
+            json.append(",\"" + UploadReceipts.FIELD + "\":\"").append(receipt).append('"');
+        }
         byColumn(json, "value-counts", _ -> json.append(rows));
         byColumn(json, "null-value-counts", _ -> json.append(0));
         byColumn(
@@ -83,7 +88,7 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
 
     public DataFile dataFile(String tableLocation, int sizeBytes, PartitionSpec spec) {
         StringBuilder json = new StringBuilder();
-        describe(json, tableLocation, sizeBytes);
+        describe(json, tableLocation, sizeBytes, null);
         return (DataFile) JsonUtil.parse(json.toString(), node -> ContentFileParser.fromJson(node, spec));
     }
 

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -119,6 +120,7 @@ final class Lane {
             finish(new Reply(
                     response.status().code(),
                     response.headers().get(Rest.LEADER_HEADER),
+                    response.headers().get(UploadReceipts.HEADER),
                     ByteBufUtil.getBytes(response.content())));
             if (HttpUtil.isKeepAlive(response)) {
                 idle.push(this);

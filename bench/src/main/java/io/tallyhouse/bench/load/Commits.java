@@ -51,7 +51,11 @@ final class Commits {
                 .append("\",\"operation\":\"append\",\"add-files\":[");
         for (int ordinal = 0; ordinal < commit.files(); ordinal++) {
             EventFile file = plan.file(commit, ordinal);
-            file.describe(json.append(ordinal == 0 ? "" : ","), member.table().location(), uploads.sizeBytes(file));
+            file.describe(
+                    json.append(ordinal == 0 ? "" : ","),
+                    member.table().location(),
+                    uploads.sizeBytes(file),
+                    uploads.receipt(file));
         }
         return new RawRequest("POST", member.commitPath())
                 .to(node, member.tenant().token())

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a plan's files in the store, signed with their tables' vended credentials. */
 final class Uploads {
@@ -23,14 +24,23 @@ final class Uploads {
 
     private final Driver driver;
     private final int[] sizeBytes;
+    private final @Nullable String[] receipts;
+    private final boolean keepsReceipts;
 
-    Uploads(Driver driver, Plan plan) {
+    Uploads(Driver driver, Plan plan, boolean keepsReceipts) {
         this.driver = driver;
         this.sizeBytes = new int[plan.files()];
+        this.receipts = new String[plan.files()];
+        this.keepsReceipts = keepsReceipts;
     }
 
     int sizeBytes(EventFile file) {
         return sizeBytes[file.serial()];
+    }
+
+    @Nullable
+    String receipt(EventFile file) {
+        return receipts[file.serial()];
     }
 
     /** One attempt. It builds and signs on the calling thread, which should not be one of the driver's. */
@@ -47,7 +57,12 @@ final class Uploads {
                         URI.create(endpoint + path),
                         Storage.checksumHeader(Hashing.crc32c().hashBytes(content)))
                 .forEach((name, values) -> request.header(name, values.getFirst()));
-        return driver.send(endpoint, () -> request.body(content));
+        return driver.send(endpoint, () -> request.body(content)).thenApply(reply -> {
+            if (keepsReceipts) {
+                receipts[file.serial()] = reply.receipt();
+            }
+            return reply;
+        });
     }
 
     void putOrFail(Table table, EventFile file) {

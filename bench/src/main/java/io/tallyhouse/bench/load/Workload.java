@@ -30,7 +30,7 @@ public record Workload(
         long seed) {
     public static final int LARGE_COMMIT_FILES = 200;
 
-    /** Each takes about 100 bytes of the generator's memory. */
+    /** Each takes about 200 bytes of the generator's memory. */
     private static final long MAX_FILES = 50_000_000;
 
     public Workload {

@@ -22,8 +22,13 @@ public final class Writers {
     /**
      * @param liveUploads each commit's files are uploaded when it is due, and it is sent once they are stored
      * @param viaAnyNode commits go to a random node, not to their shard's leader
+     * @param withReceipts commits give their files' upload receipts, as the Java client does
      */
-    public record Style(boolean liveUploads, boolean viaAnyNode) {}
+    public record Style(boolean liveUploads, boolean viaAnyNode, boolean withReceipts) {
+        public Style(boolean liveUploads, boolean viaAnyNode) {
+            this(liveUploads, viaAnyNode, true);
+        }
+    }
 
     private final Target target;
     private final Fleet fleet;
@@ -43,7 +48,7 @@ public final class Writers {
         this.fleet = fleet;
         this.plan = plan;
         this.style = style;
-        this.uploads = new Uploads(target.driver(), plan);
+        this.uploads = new Uploads(target.driver(), plan, style.withReceipts());
         this.commits = new Commits(target, fleet, plan, uploads, style.viaAnyNode());
         this.ledger = new Ledger(plan.commits());
         this.commitTimes = new Timings(plan);

@@ -38,7 +38,7 @@ class EventFileTest {
         Schema schema = EventFile.schema(columns);
         InputFile stored = new InMemoryInputFile(file.parquet());
         StringBuilder json = new StringBuilder();
-        file.describe(json, "s3://tallyhouse/t", (int) stored.getLength());
+        file.describe(json, "s3://tallyhouse/t", (int) stored.getLength(), null);
         ContentFile<?> claimed =
                 ContentFileParser.fromJson(Json.MAPPER.readTree(json.toString()), EventFile.spec(schema));
 

@@ -10,6 +10,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -37,6 +38,7 @@ final class CommitPlan {
 
     private final Commit commit;
     private final Map<String, Addition.Builder> additions = new LinkedHashMap<>();
+    private final Map<String, Addition.Builder> unchecked = new LinkedHashMap<>();
     private final Map<String, Removal> removals = new LinkedHashMap<>();
     private final Map<String, Reference> references = new LinkedHashMap<>();
     private final CommitHeader.Builder header = CommitHeader.newBuilder();
@@ -45,7 +47,7 @@ final class CommitPlan {
     CommitPlan(Commit commit, boolean revived) {
         this.commit = commit;
         checkShape();
-        Commit.Builder bare = commit.toBuilder();
+        Commit.Builder bare = commit.toBuilder().clearKnownUploads();
         for (int step = 0; step < commit.getSnapshotsCount(); step++) {
             plan(step, commit.getSnapshots(step), revived);
             SnapshotDraft.Builder draft =
@@ -55,16 +57,29 @@ final class CommitPlan {
             }
         }
         header.setCommit(bare);
+        if (!revived) {
+            unchecked.putAll(additions);
+        }
         if (commit.hasDefinitionChange()) {
             header.setOptions(TableProperties.options(commit.getDefinitionChange()));
         }
     }
 
+    /** Completes the files that are known to have existed, which is all that a check at index zero claims. */
+    void acceptKnownUploads() {
+        for (KnownUpload upload : commit.getKnownUploadsList()) {
+            Addition.Builder addition = unchecked.remove(upload.getPath());
+            if (addition != null) {
+                addition.setWrittenWallMs(upload.getWrittenAtMs())
+                        .getFileBuilder()
+                        .setWriteId(upload.getWriteId());
+            }
+        }
+    }
+
     /** The files to look for in the store, which the caller completes with what it finds. */
-    List<Addition.Builder> newFiles() {
-        return additions.values().stream()
-                .filter(addition -> !addition.getRevived())
-                .toList();
+    List<Addition.Builder> uncheckedFiles() {
+        return List.copyOf(unchecked.values());
     }
 
     CommitHeader header(long checkedAtIndex) {

@@ -116,10 +116,12 @@ final class Committer implements Commits {
 
     private TableCommand.Land prepare(TableId table, Commit commit, boolean revived, long checkedAtIndex) {
         CommitPlan plan = new CommitPlan(commit, revived);
-        store.completeFiles(table, plan.newFiles());
-        if (checkedAtIndex != 0) {
+        if (checkedAtIndex == 0) {
+            plan.acceptKnownUploads();
+        } else {
             store.recheckObjects(table, commit.getRenderingsList());
         }
+        store.completeFiles(table, plan.uncheckedFiles());
         TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
         List<FileChanges> parts = plan.parts();
         if (parts.size() == 1) {

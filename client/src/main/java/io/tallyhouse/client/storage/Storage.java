@@ -16,6 +16,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.RangedInputStream;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -25,7 +26,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +45,10 @@ public final class Storage {
     /** Parquet's reader seeks to the end, to the footer and back, which would be three requests. */
     private static final int FETCHED_WHOLE_BYTES = 1 << 20;
 
+    /** A few megabytes at most. A file whose receipt is lost costs its commit a look-up. */
+    private static final int MAX_RECEIPTS = 4_096;
+
+    private final SequencedMap<String, String> receipts = new LinkedHashMap<>();
     private final Nodes nodes;
     private final Renewing<StorageKeys> keys;
 
@@ -60,6 +68,11 @@ public final class Storage {
 
     public void put(String location, Path file) throws IOException {
         put(location, BodyPublishers.ofFile(file), MoreFiles.asByteSource(file).hash(Hashing.crc32c()));
+    }
+
+    /** The receipt for a recent upload through this object. It is given once, so a stale one fails no second commit. */
+    public synchronized Optional<String> takeReceipt(String location) {
+        return Optional.ofNullable(receipts.remove(location));
     }
 
     public long sizeBytes(String location) {
@@ -88,7 +101,17 @@ public final class Storage {
     }
 
     private void put(String location, BodyPublisher content, HashCode crc32c) {
-        send("PUT", location, checksumHeader(crc32c), content, content.contentLength());
+        send("PUT", location, checksumHeader(crc32c), content, content.contentLength())
+                .headers()
+                .firstValue(UploadReceipts.HEADER)
+                .ifPresent(receipt -> keepReceipt(location, receipt));
+    }
+
+    private synchronized void keepReceipt(String location, String receipt) {
+        receipts.put(location, receipt);
+        if (receipts.size() > MAX_RECEIPTS) {
+            receipts.pollFirstEntry();
+        }
     }
 
     private byte[] read(String location, long offset, int length) {

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.exceptions.ValidationException;
@@ -129,14 +130,18 @@ public final class Request {
 
     /** The {@code Idempotency-Key}. Its fingerprint leaves out the URL, which changes when a table is renamed. */
     public Optional<RequestKey> requestKey() {
+        return requestKey(() -> Hashing.farmHashFingerprint64().hashBytes(body).asLong());
+    }
+
+    /** For a route whose resends may differ in their bytes. */
+    public Optional<RequestKey> requestKey(LongSupplier fingerprint) {
         return header("Idempotency-Key").map(key -> {
             if (key.isEmpty() || key.length() > MAX_KEY_CHARS) {
                 throw Failure.INVALID.because("an Idempotency-Key has 1 to " + MAX_KEY_CHARS + " characters");
             }
             return RequestKey.newBuilder()
                     .setKey(UUID_FORM.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key)
-                    .setFingerprint(
-                            Hashing.farmHashFingerprint64().hashBytes(body).asLong())
+                    .setFingerprint(fingerprint.getAsLong())
                     .build();
         });
     }

@@ -8,12 +8,16 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.Receipt;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads the body of a native commit. */
@@ -25,7 +29,7 @@ final class CommitJson {
 
     private CommitJson() {}
 
-    static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys) {
+    static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys, UploadReceipts receipts) {
         body.allowing(FIELDS);
         if (body.has(BASE) && body.has(READ)) {
             throw Failure.INVALID.because("give only one of " + BASE + " and " + READ);
@@ -38,34 +42,57 @@ final class CommitJson {
         SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder()
                 .setOperation(operation(body.text("operation")))
                 .putAllSummary(body.textMap("summary"));
-        for (JsonNode file : body.list("add-files", JsonNode::isObject, "objects")) {
-            FileEntry entry = entry(new Fields(file), table, layout, snapshot.getAddCount());
+        Commit.Builder commit = Commit.newBuilder().setSchemaId(schemaId).addAllKeys(keys);
+        for (JsonNode json : body.list("add-files", JsonNode::isObject, "objects")) {
+            Fields file = new Fields(json);
+            FileEntry entry;
+            try {
+                entry = entry(file, table, layout);
+                knownUpload(file, table, entry, receipts).ifPresent(commit::addKnownUploads);
+            } catch (RequestException refusal) {
+                throw refusal.failure().because("add-files[" + snapshot.getAddCount() + "]: " + refusal.getMessage());
+            }
             if (entry.getDataSequenceNumber() != 0 && snapshot.getOperation() != Operation.REPLACE) {
                 throw Failure.INVALID.because("only a replace may give its files a data-sequence-number");
             }
             snapshot.addAdd(entry);
         }
         body.texts("remove-files").forEach(uri -> snapshot.addRemove(TablePaths.committable(table, uri)));
-        Commit.Builder commit =
-                Commit.newBuilder().addSnapshots(snapshot).setSchemaId(schemaId).addAllKeys(keys);
+        commit.addSnapshots(snapshot);
         body.optionalCount(BASE).ifPresent(commit::setBaseSnapshotId);
         body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
         return commit.build();
     }
 
-    private static FileEntry entry(Fields file, TableId table, TableLayout layout, int index) {
-        try {
-            FileEntry entry =
-                    Request.validated("value", () -> FileEntries.of(table, layout, new PostedFile(file, layout)));
-            PostedBounds.checkOrder(entry, layout);
-            return file.has("data-sequence-number")
-                    ? entry.toBuilder()
-                            .setDataSequenceNumber(file.count("data-sequence-number"))
-                            .build()
-                    : entry;
-        } catch (RequestException refusal) {
-            throw refusal.failure().because("add-files[" + index + "]: " + refusal.getMessage());
+    private static FileEntry entry(Fields file, TableId table, TableLayout layout) {
+        FileEntry entry = Request.validated("value", () -> FileEntries.of(table, layout, new PostedFile(file, layout)));
+        PostedBounds.checkOrder(entry, layout);
+        return file.has("data-sequence-number")
+                ? entry.toBuilder()
+                        .setDataSequenceNumber(file.count("data-sequence-number"))
+                        .build()
+                : entry;
+    }
+
+    private static Optional<KnownUpload> knownUpload(
+            Fields file, TableId table, FileEntry entry, UploadReceipts receipts) {
+        if (!file.has(UploadReceipts.FIELD)) {
+            return Optional.empty();
         }
+        Receipt receipt = receipts.verify(TablePaths.key(table, entry.getPath()), file.text(UploadReceipts.FIELD));
+        if (receipt.getSizeBytes() != entry.getSizeBytes()) {
+            throw Failure.INVALID.because("the %s gives a size of %d bytes, not %d"
+                    .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
+        }
+        // Sending compaction's bytes again earns a receipt for a file that it may yet discard.
+        if (entry.getPath().startsWith(TablePaths.COMPACTED)) {
+            return Optional.empty();
+        }
+        return Optional.of(KnownUpload.newBuilder()
+                .setPath(entry.getPath())
+                .setWriteId(receipt.getWriteId())
+                .setWrittenAtMs(receipt.getWrittenAtMs())
+                .build());
     }
 
     private static Operation operation(String name) {

@@ -19,13 +19,14 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.util.List;
 
 /**
  * The main job. The body's UUID leads straight to the table's shard, which checks the name, and the layout comes from
  * a cache: a commit that lands reads nothing from the catalog first.
  */
-public record CommitRoutes(Backend backend, NodeView node) implements RouteSet {
+public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receipts) implements RouteSet {
     private static final int MAX_LAYOUT_CHANGES = 8;
 
     @Override
@@ -51,7 +52,8 @@ public record CommitRoutes(Backend backend, NodeView node) implements RouteSet {
         TableId id = request.tenant()
                 .tableWithUuid(body.text("table-uuid"))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("no table has this name and table-uuid"));
-        List<RequestKey> keys = request.requestKey().stream().toList();
+        List<RequestKey> keys =
+                request.requestKey(() -> CommitFingerprint.of(body)).stream().toList();
         Response response;
         try {
             response = landed(land(new TableRef(id, name), body, keys));
@@ -70,7 +72,7 @@ public record CommitRoutes(Backend backend, NodeView node) implements RouteSet {
             try {
                 TableLayout layout = tables().layout(table.id(), minVersion);
                 usedVersion = layout.definition().getVersion();
-                return commits.commit(table, CommitJson.read(body, table.id(), layout, keys));
+                return commits.commit(table, CommitJson.read(body, table.id(), layout, keys, receipts));
             } catch (RequestException refusal) {
                 boolean mayBeStale = refusal.failure() == Failure.INVALID || refusal.failure() == Failure.CONFLICT;
                 minVersion =

@@ -7,6 +7,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StorageCredentials;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
@@ -25,13 +26,14 @@ final class Dispatcher {
             Authenticator authenticator,
             ObjectStore store,
             RenderedObjects rendered,
+            UploadReceipts receipts,
             Settings settings,
             MeterRegistry meters) {
         long maxObjectBytes = settings.get(S3Settings.MAX_OBJECT_BYTES);
         this.memory = new RequestMemory(settings.get(S3Settings.REQUEST_MEMORY_BYTES));
         this.authenticator = authenticator;
         this.reads = new ObjectReads(store, rendered);
-        this.writes = new ObjectWrites(store, maxObjectBytes);
+        this.writes = new ObjectWrites(store, receipts, maxObjectBytes);
         this.listings = new Listings(store);
         this.uploads = new MultipartUploads(store, writes, new SecureRandom(), maxObjectBytes);
         this.meters = meters;

@@ -38,10 +38,10 @@ record MultipartUploads(ObjectStore store, ObjectWrites writes, RandomGenerator 
         Completion completion = Completion.read(call, upload);
         Payload.checkSize(completion.size(), maxObjectBytes);
         writes.checkConditions(call);
-        SlowReply.send(
-                call.exchange(),
-                () -> result("CompleteMultipartUploadResult", upload)
-                        .add("ETag", ETags.of(new Assembly(store, completion).run())));
+        SlowReply.send(call.exchange(), new Assembly(store, completion)::run, object -> {
+            writes.giveReceipt(call, object);
+            return result("CompleteMultipartUploadResult", upload).add("ETag", ETags.of(object));
+        });
     }
 
     void abort(Call call) {

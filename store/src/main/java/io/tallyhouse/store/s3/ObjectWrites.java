@@ -3,10 +3,12 @@ package io.tallyhouse.store.s3;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
 
 /** PutObject. */
-record ObjectWrites(ObjectStore store, long maxObjectBytes) {
+record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBytes) {
     private static final String MARKER_ETAG = "\"d41d8cd98f00b204e9800998ecf8427e\"";
 
     void put(Call call) throws IOException {
@@ -20,10 +22,19 @@ record ObjectWrites(ObjectStore store, long maxObjectBytes) {
             tag = MARKER_ETAG;
         } else {
             checkConditions(call);
-            tag = ETags.of(store.put(call.key(), payload.content()));
+            StoredObject object = store.put(call.key(), payload.content());
+            giveReceipt(call, object);
+            tag = ETags.of(object);
         }
         payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, tag));
         call.exchange().send(HttpResponseStatus.OK);
+    }
+
+    /** A slow reply's headers have gone already, so it has no receipt. */
+    void giveReceipt(Call call, StoredObject object) {
+        if (call.exchange().status() == null) {
+            call.exchange().replyHeaders().set(UploadReceipts.HEADER, receipts.issue(object));
+        }
     }
 
     /** No write replaces another, so {@code If-None-Match: *} only adds a refusal of the same bytes. */

@@ -13,6 +13,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -34,11 +35,12 @@ public final class S3Server implements AutoCloseable {
             ObjectStore store,
             RenderedObjects rendered,
             SignedCredentials credentials,
+            UploadReceipts receipts,
             Settings settings,
             InstantSource clock,
             MeterRegistry meters) {
         Dispatcher dispatcher =
-                new Dispatcher(new Authenticator(credentials, clock), store, rendered, settings, meters);
+                new Dispatcher(new Authenticator(credentials, clock), store, rendered, receipts, settings, meters);
         Acceptor acceptor = new Acceptor(dispatcher, settings, meters);
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),

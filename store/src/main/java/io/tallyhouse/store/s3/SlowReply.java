@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /**
  * Answers a call that may take minutes, as S3 does: after a moment it commits to 200 and sends spaces, so that the
@@ -22,13 +23,14 @@ final class SlowReply {
 
     private SlowReply() {}
 
-    static void send(Exchange exchange, Callable<Xml> work) {
-        FutureTask<Xml> task = new FutureTask<>(work);
+    /** @param answer runs on the calling thread, so it may use the exchange */
+    static <T> void send(Exchange exchange, Callable<T> work, Function<T, Xml> answer) {
+        FutureTask<T> task = new FutureTask<>(work);
         Thread.ofVirtual().name("s3-slow-reply").start(task);
         Xml result = null;
         while (result == null) {
             try {
-                result = Uninterruptibles.getUninterruptibly(task, SPACE_INTERVAL);
+                result = answer.apply(Uninterruptibles.getUninterruptibly(task, SPACE_INTERVAL));
             } catch (TimeoutException stillRunning) {
                 keepWaiting(exchange);
             } catch (ExecutionException failed) {

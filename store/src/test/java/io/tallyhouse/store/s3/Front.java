@@ -16,6 +16,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.store.UploadReceipts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,7 +46,9 @@ final class Front implements AutoCloseable {
     static final TableId OTHER_TENANTS_TABLE = new TableId(9, 2, 3);
     static final String PREFIX = TABLE.keyPrefix();
     static final String KEY = PREFIX + "data/a.parquet";
-    static final SignedCredentials ISSUER = new SignedCredentials(new ClusterSecret("s".repeat(32)));
+    private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(32));
+    static final SignedCredentials ISSUER = new SignedCredentials(SECRET);
+    static final UploadReceipts RECEIPTS = new UploadReceipts(SECRET);
 
     static {
         System.setProperty("aws.disableEc2Metadata", "true");
@@ -73,6 +76,7 @@ final class Front implements AutoCloseable {
                 store,
                 rendered,
                 ISSUER,
+                RECEIPTS,
                 new Settings(settings),
                 InstantSource.system(),
                 meters);
