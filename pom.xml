@@ -21,6 +21,7 @@
     <module>transport</module>
     <module>replication</module>
     <module>cluster</module>
+    <module>admission</module>
     <module>catalog</module>
     <module>store</module>
     <module>iceberg</module>

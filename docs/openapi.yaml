@@ -697,6 +697,54 @@ paths:
           description: The retention
           content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/limits:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: Read a tenant's limits
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: The limits
+          content: {application/json: {schema: {$ref: '#/components/schemas/Limits'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [admin]
+      summary: Change some of a tenant's limits; zero puts one back to its default
+      security: [{operator: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ByLimit'}
+      responses:
+        '200':
+          description: The limits
+          content: {application/json: {schema: {$ref: '#/components/schemas/Limits'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/usage:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: Read what a tenant has used
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: The usage
+          content: {application/json: {schema: {$ref: '#/components/schemas/Usage'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/usage:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    get:
+      tags: [admin]
+      summary: Read one's own limits and usage
+      responses:
+        '200':
+          description: The usage
+          content: {application/json: {schema: {$ref: '#/components/schemas/Usage'}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/cluster:
     get:
       tags: [admin]
@@ -1160,6 +1208,26 @@ components:
         max-snapshot-age-ms: {type: integer}
         min-snapshots-to-keep: {type: integer}
         max-snapshots-to-keep: {type: integer}
+    ByLimit:
+      type: object
+      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables]}
+      additionalProperties: {type: integer, minimum: 0}
+    Limits:
+      type: object
+      required: [limits, set]
+      additionalProperties: false
+      properties:
+        limits: {$ref: '#/components/schemas/ByLimit', description: Those in force}
+        set: {$ref: '#/components/schemas/ByLimit', description: Those that an operator has set}
+    Usage:
+      type: object
+      required: [limits, used, refused, slowdown]
+      additionalProperties: false
+      properties:
+        limits: {$ref: '#/components/schemas/ByLimit'}
+        used: {$ref: '#/components/schemas/ByLimit', description: Totals since this node started; connections and tables now}
+        refused: {type: integer}
+        slowdown: {type: integer, description: What a maintenance backlog divides the limits on commits by}
     Cluster:
       type: object
       required: [map-version, nodes, root, shards]

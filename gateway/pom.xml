@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-admission</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -65,6 +65,22 @@ public final class Admin {
         rest.send("PUT", TENANTS.to(tenant, "retention"), retention, Resend.NEVER);
     }
 
+    /** The limits in force, by name, and those of them that an operator has set. */
+    public record Limits(Map<String, Long> limits, Map<String, Long> set) {}
+
+    public Limits limits(String tenant) {
+        return Json.as(Limits.class, rest.get(TENANTS.to(tenant, "limits")));
+    }
+
+    /** Zero puts a limit back to its default, and those left out stay. Every node follows within about a second. */
+    public Limits changeLimits(String tenant, Map<String, Long> limits) {
+        return Json.as(Limits.class, rest.send("POST", TENANTS.to(tenant, "limits"), limits, Resend.NEVER));
+    }
+
+    public Usage usage(String tenant) {
+        return Json.as(Usage.class, rest.get(TENANTS.to(tenant, "usage")));
+    }
+
     /** Starts to remove all that the tenant has. That is complete when {@link #tenant} no longer finds it. */
     public void deleteTenant(String name) {
         rest.send("DELETE", TENANTS.to(name), null, Resend.NEVER);

@@ -38,6 +38,10 @@ public final class Tenant {
         return rest.token();
     }
 
+    public Usage usage() {
+        return Json.as(Usage.class, rest.get(prefix().to("usage")));
+    }
+
     public void createNamespace(Namespace namespace) {
         var request = CreateNamespaceRequest.builder().withNamespace(namespace).build();
         rest.send("POST", prefix().to("namespaces"), request, Resend.WITH_KEY);

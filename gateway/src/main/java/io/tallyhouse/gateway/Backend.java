@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.http.Request;
@@ -11,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** What the routes work with. */
-public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock) {
+public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock, Admission admission) {
     /**
      * Runs a call on the table that the request's path names; see {@link Names#onTable}. A {@code table-uuid} in the
      * query keeps an old handle from reaching a table that has since taken the name.

@@ -16,6 +16,7 @@ import io.tallyhouse.gateway.routes.ConfigRoutes;
 import io.tallyhouse.gateway.routes.CredentialRoutes;
 import io.tallyhouse.gateway.routes.FileListing;
 import io.tallyhouse.gateway.routes.HistoryRoutes;
+import io.tallyhouse.gateway.routes.LimitRoutes;
 import io.tallyhouse.gateway.routes.NameRoutes;
 import io.tallyhouse.gateway.routes.NamespaceRoutes;
 import io.tallyhouse.gateway.routes.NodeRoutes;
@@ -81,7 +82,8 @@ public final class Gateway implements AutoCloseable {
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),
-                new OauthRoutes(tenants, tokens),
+                new OauthRoutes(tenants, tokens, backend.admission()),
+                new LimitRoutes(backend),
                 new ConfigRoutes(backend.home().requestKeyLifetime()),
                 new TenantRoutes(tenants, new ClientSecrets(secrets.cluster(), new SecureRandom()), guard, paging),
                 new NodeRoutes(node));
@@ -89,10 +91,17 @@ public final class Gateway implements AutoCloseable {
         Dispatcher dispatcher = new Dispatcher(
                 routes,
                 guard,
+                backend.admission(),
                 settings.get(GatewaySettings.MAX_BODY_BYTES),
                 settings.get(GatewaySettings.BUFFER_BYTES),
                 metrics);
-        return new Gateway(routes, new HttpServer(address, dispatcher, settings.get(GatewaySettings.IDLE)));
+        return new Gateway(
+                routes,
+                new HttpServer(
+                        address,
+                        dispatcher,
+                        settings.get(GatewaySettings.IDLE),
+                        settings.get(GatewaySettings.MAX_CONNECTIONS)));
     }
 
     public InetSocketAddress address() {

@@ -14,10 +14,15 @@ public final class GatewaySettings {
             "Memory for requests in progress, counted as parsed JSON. One tenant may use half.");
     public static final Setting<Duration> IDLE =
             Setting.seconds("http.idle-seconds", 300, "How long a connection may take to deliver its next request.");
+    public static final Setting<Integer> MAX_CONNECTIONS = Setting.count(
+            "http.max-connections",
+            16_384,
+            "Connections that have shown a token; a quarter as many others are kept too.");
     public static final Setting<Duration> TOKEN_LIFETIME =
             Setting.seconds("token.seconds", 3600, "How long an access token lasts.");
 
-    public static final List<Setting<?>> ALL = List.of(MAX_BODY_BYTES, BUFFER_BYTES, IDLE, TOKEN_LIFETIME);
+    public static final List<Setting<?>> ALL =
+            List.of(MAX_BODY_BYTES, BUFFER_BYTES, IDLE, MAX_CONNECTIONS, TOKEN_LIFETIME);
 
     private GatewaySettings() {}
 }

@@ -2,6 +2,9 @@ package io.tallyhouse.gateway;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -42,6 +45,7 @@ public final class TestGateway implements AutoCloseable {
     private final TableShards tables;
     private final Backend backend;
     private final Gateway gateway;
+    private final Pulse pulse;
 
     /** Serves only the gateway's own routes. */
     public TestGateway(Map<String, String> settings) {
@@ -52,8 +56,15 @@ public final class TestGateway implements AutoCloseable {
         Settings settings = new Settings(given);
         IntStream.rangeClosed(1, SHARDS)
                 .forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
-        tables = new TableShards(groups, () -> SHARDS, store, settings);
-        Home home = Home.start(groups, tables.lifecycle(), tables.catalog().shards(), settings);
+        Admission admission = new Admission(settings, () -> System.nanoTime() + advancedMs.get() * 1_000_000, metrics);
+        pulse = new Pulse(admission);
+        tables = new TableShards(admission.sharing(groups), () -> SHARDS, store, settings);
+        Home home = Home.start(
+                groups,
+                tables.lifecycle(),
+                tables.catalog().shards(),
+                tenant -> admission.allowed(tenant, Limit.TABLES),
+                settings);
         OneNodeCluster cluster = new OneNodeCluster();
         CredentialIssuer issuer = (table, access, expiresAt) ->
                 new StorageCredentials(table.toString(), "secret", access.name(), expiresAt);
@@ -61,7 +72,8 @@ public final class TestGateway implements AutoCloseable {
                 tables.catalog(),
                 home,
                 new StorageAccess(issuer, cluster, MemoryGroups.NODE),
-                () -> Instant.now().plusMillis(advancedMs.get()));
+                () -> Instant.now().plusMillis(advancedMs.get()),
+                admission);
         gateway = Gateway.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 backend,
@@ -128,6 +140,7 @@ public final class TestGateway implements AutoCloseable {
     public void close() {
         http.shutdownNow();
         gateway.close();
+        pulse.close();
         backend.home().close();
     }
 }

@@ -2,6 +2,9 @@ package io.tallyhouse.node;
 
 import com.google.common.io.Closer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -13,6 +16,7 @@ import io.tallyhouse.cluster.ClusterService;
 import io.tallyhouse.cluster.Role;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.LimitFeed;
 import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
@@ -30,6 +34,7 @@ import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.s3.S3Server;
 import io.tallyhouse.store.s3.SignedCredentials;
 import io.tallyhouse.transport.NettyTransport;
+import io.tallyhouse.transport.Transport;
 import io.tallyhouse.worker.Maintenance;
 import io.tallyhouse.worker.audit.Audit;
 import java.io.IOException;
@@ -82,7 +87,7 @@ final class Node implements AutoCloseable {
             store.vouch();
             cluster.vouch();
         }
-        serve(cluster, replication.groups(), store);
+        serve(cluster, replication.groups(), store, transport);
         LOG.info(
                 "Node {} serves the catalog at {} and the store at {}",
                 id,
@@ -91,14 +96,29 @@ final class Node implements AutoCloseable {
     }
 
     /** Every node answers every route, whatever it holds, so clients need not know the roles. */
-    private void serve(ClusterService cluster, Groups groups, StoreService store) throws IOException {
+    private void serve(ClusterService cluster, Groups direct, StoreService store, Transport transport)
+            throws IOException {
+        Admission admission = new Admission(settings, System::nanoTime, metrics);
+        Pulse pulse = own(new Pulse(admission));
+        Groups groups = admission.sharing(direct);
         ObjectStore objects = store.objects();
         TableShards shards =
                 new TableShards(groups, () -> cluster.map().shards().size(), objects, settings);
         Catalog catalog = shards.catalog();
-        Home home = own(Home.start(groups, shards.lifecycle(), catalog.shards(), settings));
+        Home home = own(Home.start(
+                groups,
+                shards.lifecycle(),
+                catalog.shards(),
+                tenant -> admission.allowed(tenant, Limit.TABLES),
+                settings));
+        pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
+        Housekeeper housekeeper = own(new Housekeeper(shards, groups, metrics));
+        pulse.trade(
+                transport,
+                () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
+                housekeeper::backlogs);
         if (config.self().roles().contains(Role.CATALOG)) {
-            own(new Housekeeper(shards, groups, metrics).start());
+            housekeeper.start();
         }
         if (config.self().roles().contains(Role.WORKER)) {
             own(Maintenance.start(catalog, objects, settings, metrics));
@@ -112,6 +132,7 @@ final class Node implements AutoCloseable {
                 iceberg.renderedObjects(),
                 credentials,
                 new UploadReceipts(config.secret()),
+                admission,
                 settings,
                 clock,
                 metrics));
@@ -119,7 +140,8 @@ final class Node implements AutoCloseable {
                 catalog,
                 home,
                 new StorageAccess(credentials, cluster, config.self().id()),
-                clock);
+                clock,
+                admission);
         own(Gateway.start(
                 config.httpListenAddress(),
                 backend,

@@ -17,7 +17,9 @@ public enum Service {
     /** Object bytes and listings. */
     STORE_DATA(6),
     /** Joining and the cluster map. */
-    CLUSTER(7);
+    CLUSTER(7),
+    /** What tenants have used on each node. */
+    USAGE(8);
 
     private final int wireId;
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.Allocation;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.TableHandle;
@@ -61,10 +62,13 @@ final class AccountRows {
     }
 
     /** Issues a table id. The account records the shard first, so retention and deletion are sure to reach it. */
-    static HomeReply allocate(int tenant, List<Integer> clusterShards, WritableRows rows) {
+    static HomeReply allocate(int tenant, Allocation allocation, WritableRows rows) {
         Account account = requireLive(tenant, rows);
-        List<Integer> shards =
-                ShardSubsets.grown(tenant, account.getShardsList(), account.getNamedTables(), clusterShards);
+        if (account.getNamedTables() >= allocation.getMaxTables()) {
+            throw Failure.FORBIDDEN.because("this tenant is at its limit 'tables' of " + allocation.getMaxTables());
+        }
+        List<Integer> shards = ShardSubsets.grown(
+                tenant, account.getShardsList(), account.getNamedTables(), allocation.getShardsList());
         long serial = account.getNextSerial();
         return put(
                         tenant,

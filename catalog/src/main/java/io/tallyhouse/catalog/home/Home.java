@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,7 @@ public final class Home implements AutoCloseable {
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
 
     private final Tenants tenants;
+    private final LimitRegistry limits;
     private final Namespaces namespaces;
     private final Names names;
     private final Sweeper sweeper;
@@ -31,6 +33,7 @@ public final class Home implements AutoCloseable {
             Groups groups,
             TableLifecycle lifecycle,
             Supplier<List<Integer>> clusterShards,
+            IntToLongFunction maxTables,
             Settings settings,
             RandomGenerator random,
             Consumer<Duration> pause) {
@@ -39,19 +42,26 @@ public final class Home implements AutoCloseable {
         Settler settler = new Settler(shards, lifecycle, pause);
         TenantChores chores = new TenantChores(shards, lifecycle);
         tenants = new Tenants(chores, clusterShards, random);
+        limits = new LimitRegistry(shards);
         namespaces = new Namespaces(settler);
-        names = new HomeNames(settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)));
+        names = new HomeNames(
+                settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)), maxTables);
         sweeper = new Sweeper(shards, settler, chores);
     }
 
     /** Also starts sweeping the shards that this node leads. */
     @SuppressWarnings("FutureReturnValueIgnored") // A sweep logs its own failures.
     public static Home start(
-            Groups groups, TableLifecycle lifecycle, Supplier<List<Integer>> clusterShards, Settings settings) {
+            Groups groups,
+            TableLifecycle lifecycle,
+            Supplier<List<Integer>> clusterShards,
+            IntToLongFunction maxTables,
+            Settings settings) {
         Home home = new Home(
                 groups,
                 lifecycle,
                 clusterShards,
+                maxTables,
                 settings,
                 new SecureRandom(),
                 wait -> LockSupport.parkNanos(wait.toNanos()));
@@ -62,6 +72,10 @@ public final class Home implements AutoCloseable {
 
     public Tenants tenants() {
         return tenants;
+    }
+
+    public LimitRegistry limits() {
+        return limits;
     }
 
     public Namespaces namespaces() {

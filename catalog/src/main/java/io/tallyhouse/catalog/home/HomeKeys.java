@@ -25,6 +25,8 @@ final class HomeKeys {
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
     private static final int CHORE = 0xC2;
+    private static final int LIMITS = 0xC3;
+    private static final int LIMITS_VERSION = 0xC4;
 
     private HomeKeys() {}
 
@@ -67,6 +69,15 @@ final class HomeKeys {
 
     static byte[] registrations() {
         return start(SHARD_WIDE, REGISTRATION);
+    }
+
+    static byte[] limits(int tenant) {
+        return Bytes.concat(start(SHARD_WIDE, LIMITS), Ints.toByteArray(tenant));
+    }
+
+    /** Just above every tenant's limits. */
+    static byte[] limitsVersion() {
+        return start(SHARD_WIDE, LIMITS_VERSION);
     }
 
     static byte[] chore(ChoreId id) {

@@ -49,10 +49,11 @@ public final class HomeMachine implements StateMachine {
             case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);
             case START_DELETION -> RegistryRows.startDeletion(command.getStartDeletion(), position, rows);
             case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
+            case CHANGE_LIMITS -> LimitRows.change(command.getChangeLimits(), rows);
             case INSTALL_SECRET -> AccountRows.installSecret(tenant, command.getInstallSecret(), rows);
             case SET_RETENTION -> AccountRows.setRetention(tenant, command.getSetRetention(), position, rows);
             case ERASE -> AccountRows.erase(tenant, rows);
-            case ALLOCATE -> AccountRows.allocate(tenant, command.getAllocate().getShardsList(), rows);
+            case ALLOCATE -> AccountRows.allocate(tenant, command.getAllocate(), rows);
             case CREATE_NAMESPACE ->
                 KeyRows.remember(
                         command, NamespaceRows.create(tenant, command.getCreateNamespace(), rows), position, rows);
@@ -75,6 +76,7 @@ public final class HomeMachine implements StateMachine {
         return switch (query.getQuestionCase()) {
             case REGISTRATION -> RegistryRows.describe(query.getRegistration(), rows);
             case REGISTRATIONS -> RegistryRows.list(query.getRegistrations(), rows);
+            case LIMITS_SINCE -> LimitRows.since(query.getLimitsSince(), rows);
             case ACCOUNT -> AccountRows.describe(tenant, rows);
             case NAMESPACE ->
                 NamespaceRows.describe(tenant, query.getNamespace().getNamespaceList(), rows);

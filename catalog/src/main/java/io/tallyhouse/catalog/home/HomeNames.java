@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,10 @@ final class HomeNames implements Names {
     private final NameChanges changes;
     private final Supplier<List<Integer>> clusterShards;
     private final NameCache cache;
+    private final IntToLongFunction maxTables;
 
-    HomeNames(Settler settler, Supplier<List<Integer>> clusterShards, NameCache cache) {
+    HomeNames(Settler settler, Supplier<List<Integer>> clusterShards, NameCache cache, IntToLongFunction maxTables) {
+        this.maxTables = maxTables;
         this.shards = settler.shards();
         this.lifecycle = settler.lifecycle();
         this.settler = settler;
@@ -162,7 +165,9 @@ final class HomeNames implements Names {
                     tenant.homeShard(),
                     HomeCommand.newBuilder()
                             .setTenant(tenant.id())
-                            .setAllocate(Allocation.newBuilder().addAllShards(clusterShards.get())));
+                            .setAllocate(Allocation.newBuilder()
+                                    .addAllShards(clusterShards.get())
+                                    .setMaxTables(maxTables.applyAsLong(tenant.id()))));
             TableId table = Settler.table(tenant.id(), reply.getTable());
             Account account = reply.getAccount();
             if (account.getRetentionVersion() > 0) {

@@ -62,6 +62,7 @@ final class RegistryRows {
                 .filter(found -> found.getTenant() == gone.getTenant())
                 .isPresent()) {
             rows.delete(key(gone.getName()));
+            LimitRows.forget(gone.getTenant(), rows);
         }
         return HomeReply.getDefaultInstance();
     }
@@ -93,7 +94,7 @@ final class RegistryRows {
                 : found.toBuilder().setSecretSha256(secretSha256).setGeneration(found.getGeneration() + 1);
     }
 
-    private static Registration require(String name, Rows rows) {
+    static Registration require(String name, Rows rows) {
         return get(name, rows).orElseThrow(() -> Failure.NOT_FOUND.because("there is no tenant " + name));
     }
 

@@ -81,6 +81,16 @@ public final class Tenants {
         return status(registration(name));
     }
 
+    public Tenant named(String name) {
+        Registration found = registration(name);
+        return new Tenant(found.getTenant(), found.getName(), found.getHomeShard());
+    }
+
+    /** Views count too. */
+    public long tableCount(Tenant tenant) {
+        return chores.account(tenant.homeShard(), tenant.id()).getNamedTables();
+    }
+
     public Page<Status> list(String after, int limit) {
         HomeReply listed = shards.query(
                 HomeShards.REGISTRY,

@@ -51,7 +51,14 @@ final class MemoryHome {
         MemoryObjectStore store = new MemoryObjectStore(groups.clock());
         tables = new TableShards(groups, () -> shardCount, store, Settings.DEFAULTS);
         TableLifecycle lifecycle = new TableShards(network, () -> shardCount, store, Settings.DEFAULTS).lifecycle();
-        home = new Home(network, lifecycle, () -> shardIds, Settings.DEFAULTS, new Random(1), groups::advance);
+        home = new Home(
+                network,
+                lifecycle,
+                () -> shardIds,
+                _ -> Long.MAX_VALUE,
+                Settings.DEFAULTS,
+                new Random(1),
+                groups::advance);
         names = home.names();
         tenant = newTenant("acme");
     }

@@ -44,7 +44,13 @@ public final class Guard {
 
     /** Whose token it is. Call {@link #confirm} before acting for that client. */
     public Client identify(@Nullable String authorization) {
-        return tokens.verify(bearer(authorization)).orElseThrow(Guard::badToken);
+        Client client = tokens.verify(bearer(authorization)).orElseThrow(Guard::badToken);
+        // A token known to be revoked must not go on using up its tenant's limits.
+        Check check = checks.getIfPresent(client);
+        if (check != null && !check.current()) {
+            throw revoked();
+        }
+        return client;
     }
 
     public void requireOperator(@Nullable String authorization) {
@@ -68,7 +74,7 @@ public final class Guard {
             Thread.startVirtualThread(() -> recheck(client));
         }
         if (!check.current()) {
-            throw Failure.UNAUTHENTICATED.because("the token has been revoked");
+            throw revoked();
         }
     }
 
@@ -97,6 +103,10 @@ public final class Guard {
             throw Failure.UNAUTHENTICATED.because("the request needs an 'Authorization: Bearer' token");
         }
         return authorization.substring(BEARER.length());
+    }
+
+    private static RequestException revoked() {
+        return Failure.UNAUTHENTICATED.because("the token has been revoked");
     }
 
     private static RequestException badToken() {

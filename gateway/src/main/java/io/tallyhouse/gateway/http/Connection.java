@@ -17,7 +17,6 @@ import io.netty.util.ReferenceCountUtil;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -36,7 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private final Dispatcher dispatcher;
     private final Executor handlers;
-    private final long idleNanos;
+    private final Standing standing;
     /** What a pipelining client sent early. Reading stops while it holds anything. */
     private final Queue<HttpObject> early = new ArrayDeque<>(0);
 
@@ -50,14 +49,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile boolean handlerRunning;
     private volatile long activeAtNanos = System.nanoTime();
 
-    Connection(Dispatcher dispatcher, Executor handlers, Duration idle) {
+    Connection(Dispatcher dispatcher, Executor handlers, Standing standing) {
         this.dispatcher = dispatcher;
         this.handlers = handlers;
-        this.idleNanos = idle.toNanos();
+        this.standing = standing;
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        standing.opened();
         closeIfIdle(context);
     }
 
@@ -75,6 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         early.forEach(ReferenceCountUtil::release);
         early.clear();
+        standing.closed();
         abandon();
         if (idleCheck != null) {
             idleCheck.cancel(false);
@@ -121,7 +122,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         boolean waitsForConsent = HttpUtil.is100ContinueExpected(head);
         // If such a client is refused, there is no telling whether its body will follow.
         keepAlive = HttpUtil.isKeepAlive(head) && !waitsForConsent;
-        receiving = dispatcher.admit(head);
+        receiving = dispatcher.admit(head, standing);
         if (waitsForConsent) {
             keepAlive = HttpUtil.isKeepAlive(head);
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -129,6 +130,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void dispatch(ChannelHandlerContext context, Exchange exchange) {
+        dispatcher.enter(exchange);
+        standing.served();
         boolean reuse = keepAlive;
         handlerRunning = true;
         try {
@@ -158,7 +161,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void refuse(ChannelHandlerContext context, RequestException refusal) {
         answering = true;
+        keepAlive &= !standing.isTurnedAway();
         discarding = !keepAlive;
+        long delayNanos = standing.refused(refusal.failure());
+        if (delayNanos > 0) {
+            context.executor().schedule(() -> sendRefusal(context, refusal), delayNanos, TimeUnit.NANOSECONDS);
+        } else {
+            sendRefusal(context, refusal);
+        }
+    }
+
+    private void sendRefusal(ChannelHandlerContext context, RequestException refusal) {
         // Through the executor, so that a run of pipelined refusals does not recurse.
         send(context, dispatcher.refuse(refusal), keepAlive)
                 .addListener(_ -> context.executor().execute(() -> {
@@ -194,11 +207,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Bytes that trickle in or out do not count as activity, so a slow client cannot stay for ever. */
     private void closeIfIdle(ChannelHandlerContext context) {
+        long idleNanos = standing.idleNanos();
         long leftNanos = handlerRunning ? idleNanos : activeAtNanos + idleNanos - System.nanoTime();
         if (leftNanos <= 0) {
             context.close();
         } else {
-            idleCheck = context.executor().schedule(() -> closeIfIdle(context), leftNanos, TimeUnit.NANOSECONDS);
+            idleCheck = context.executor()
+                    .schedule(
+                            () -> closeIfIdle(context),
+                            Math.min(leftNanos, Standing.BRIEF_IDLE_NANOS),
+                            TimeUnit.NANOSECONDS);
         }
     }
 }

@@ -4,10 +4,15 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Seat;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.Map;
@@ -29,17 +34,25 @@ public final class Dispatcher {
 
     private final Routes routes;
     private final Guard guard;
+    private final Admission admission;
     private final long maxBodyBytes;
     private final MemoryBudget budget;
     private final MeterRegistry metrics;
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
 
-    public Dispatcher(Routes routes, Guard guard, long maxBodyBytes, long bufferBytes, MeterRegistry metrics) {
+    public Dispatcher(
+            Routes routes,
+            Guard guard,
+            Admission admission,
+            long maxBodyBytes,
+            long bufferBytes,
+            MeterRegistry metrics) {
         if (bufferBytes / 2 <= maxBodyBytes * Exchange.BODY_WEIGHT) {
             throw new IllegalArgumentException("http.buffer-bytes must be over 8 times http.max-body-bytes");
         }
         this.routes = routes;
         this.guard = guard;
+        this.admission = admission;
         this.maxBodyBytes = maxBodyBytes;
         this.budget = new MemoryBudget(bufferBytes);
         this.metrics = metrics;
@@ -47,7 +60,7 @@ public final class Dispatcher {
     }
 
     /** Runs on a network thread, so it must not block. */
-    Exchange admit(HttpRequest head) {
+    Exchange admit(HttpRequest head, Standing connection) {
         int question = head.uri().indexOf('?');
         String path = question < 0 ? head.uri() : head.uri().substring(0, question);
         Routes.Match match =
@@ -61,8 +74,11 @@ public final class Dispatcher {
         Client client = null;
         if (route.audience() == Audience.OPERATOR) {
             guard.requireOperator(authorization);
+            connection.operator();
         } else if (route.audience() == Audience.TENANT) {
             client = guard.identify(authorization);
+            connection.tenant(client.tenant().id());
+            admission.check(client.tenant().id(), route.work(), HttpUtil.getContentLength(head, 0L));
             String prefix = match.parameters().get("prefix");
             if (prefix != null && !prefix.equals(client.tenant().name())) {
                 throw Failure.FORBIDDEN.because(
@@ -71,6 +87,15 @@ public final class Dispatcher {
         }
         long limit = route.audience() == Audience.ANYONE ? MAX_ANONYMOUS_BODY_BYTES : maxBodyBytes;
         return new Exchange(head, route, match.parameters(), client, limit, budget);
+    }
+
+    /** Also on a network thread, once the body has arrived. */
+    void enter(Exchange exchange) {
+        exchange.enter(admission);
+    }
+
+    Seat newSeat() {
+        return admission.newSeat();
     }
 
     /** The answer to a request that never reached its handler. */
@@ -84,13 +109,32 @@ public final class Dispatcher {
     }
 
     Response run(Exchange exchange) {
-        Response response = answer(exchange);
+        Response response = answerInTurn(exchange);
         timers.computeIfAbsent(
                         new Outcome(
                                 exchange.route(), response.message().status().code()),
                         this::timer)
                 .record(exchange.elapsedNanos(), TimeUnit.NANOSECONDS);
         return response;
+    }
+
+    private Response answerInTurn(Exchange exchange) {
+        try {
+            Futures.await(exchange.pass().turn());
+            Response response = exchange.client().isEmpty()
+                    ? answer(exchange)
+                    : Admission.onBehalfOf(exchange.client().get().tenant().id(), () -> answer(exchange));
+            int replyBytes = response.message().content().readableBytes();
+            exchange.pass()
+                    .finish(
+                            Pass.Outcome.ofHttpStatus(
+                                    response.message().status().code()),
+                            replyBytes);
+            exchange.holdReply(replyBytes);
+            return response;
+        } catch (RequestException refusal) {
+            return Response.error(refusal);
+        }
     }
 
     private Response answer(Exchange exchange) {

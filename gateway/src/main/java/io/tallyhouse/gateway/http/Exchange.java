@@ -2,13 +2,18 @@ package io.tallyhouse.gateway.http;
 
 import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Work;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +40,7 @@ final class Exchange {
     private byte[] body = new byte[0];
     private int bodyBytes;
     private long chargedBytes;
+    private Pass pass = Pass.FREE;
 
     Exchange(
             HttpRequest head,
@@ -74,6 +80,31 @@ final class Exchange {
                 question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
                 head.headers(),
                 body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
+    }
+
+    /** Takes the whole request to its queue. The operator and health checks never wait. */
+    void enter(Admission admission) {
+        if (client != null) {
+            pass = admission.admit(client.tenant().id(), route.work(), bodyBytes);
+        } else if (route.work() == Work.SIGN_IN) {
+            pass = admission.admitStranger(
+                    Objects.hash(Arrays.hashCode(body), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+        }
+    }
+
+    Pass pass() {
+        return pass;
+    }
+
+    /** A reply counts until the client has taken it. One to a read is refused if there is no room. */
+    void holdReply(long replyBytes) {
+        long bytes = Math.min(replyBytes - OVERHEAD_BYTES, budget.shareBytes() - chargedBytes);
+        if (bytes > 0 && route.work().onlyReads()) {
+            charge(bytes);
+        } else if (bytes > 0) {
+            budget.force(caller(), bytes);
+            chargedBytes += bytes;
+        }
     }
 
     Route route() {

@@ -42,7 +42,8 @@ public final class HttpServer implements AutoCloseable {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private final Channel listener;
 
-    public HttpServer(InetSocketAddress address, Dispatcher dispatcher, Duration idle) {
+    public HttpServer(InetSocketAddress address, Dispatcher dispatcher, Duration idle, int maxConnections) {
+        OpenConnections open = new OpenConnections(maxConnections);
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_URL_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
@@ -56,7 +57,12 @@ public final class HttpServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channel.pipeline()
-                                .addLast(new HttpServerCodec(limits), new Connection(dispatcher, handlers, idle));
+                                .addLast(
+                                        new HttpServerCodec(limits),
+                                        new Connection(
+                                                dispatcher,
+                                                handlers,
+                                                new Standing(channel, open, dispatcher.newSeat(), idle)));
                     }
                 })
                 .bind(address)

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tallyhouse.admission.OverLimit;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 
@@ -55,7 +56,7 @@ public final class Response {
         Failure failure = refusal.failure();
         Response response = error(failure.httpStatus(), failure.errorType(), refusal.getMessage());
         return switch (failure) {
-            case UNAVAILABLE -> response.header("Retry-After", "1");
+            case UNAVAILABLE -> response.header("Retry-After", Long.toString(OverLimit.retryAfterSeconds(refusal)));
             case UNAUTHENTICATED -> response.header("WWW-Authenticate", "Bearer");
             default -> response;
         };

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Tenants;
 import io.tallyhouse.gateway.auth.Tokens;
@@ -20,7 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** OAuth2's token endpoint: client credentials, and the token exchange by which Iceberg's Java client refreshes. */
-public record OauthRoutes(Tenants tenants, Tokens tokens) implements RouteSet {
+public record OauthRoutes(Tenants tenants, Tokens tokens, Admission admission) implements RouteSet {
     private static final String BASIC = "Basic ";
     private static final String EXCHANGE = "urn:ietf:params:oauth:grant-type:token-exchange";
 
@@ -37,12 +38,17 @@ public record OauthRoutes(Tenants tenants, Tokens tokens) implements RouteSet {
         }
         return authenticate(request, form, grant.equals(EXCHANGE))
                 .map(client -> Response.json(Json.object()
-                                .put("access_token", tokens.issue(client))
+                                .put("access_token", newToken(client))
                                 .put("token_type", "bearer")
                                 .put("issued_token_type", "urn:ietf:params:oauth:token-type:access_token")
                                 .put("expires_in", tokens.lifetime().toSeconds()))
                         .header("Cache-Control", "no-store"))
                 .orElseGet(() -> error(401, "invalid_client", "the client id, secret or token is not valid"));
+    }
+
+    private String newToken(Client client) {
+        admission.signIn(client.tenant().id());
+        return tokens.issue(client);
     }
 
     /** A client whose token has already expired sends its secret with the exchange, in a Basic header. */

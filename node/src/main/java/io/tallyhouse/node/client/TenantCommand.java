@@ -5,6 +5,7 @@ import io.tallyhouse.client.TenantCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "  tallyhouse tenant create acme --dir /tmp/warehouse",
             "  tallyhouse tenant retention acme --max-snapshots 100 --dir /tmp/warehouse",
+            "  tallyhouse tenant limits acme commits=2000 ddl=0 --dir /tmp/warehouse",
             "  tallyhouse tenant delete acme --wait --dir /tmp/warehouse"
         })
 public final class TenantCommand extends ClientCommand {
@@ -53,6 +55,19 @@ public final class TenantCommand extends ClientCommand {
             throws IOException, InterruptedException {
         connection.asAdmin(
                 admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
+    }
+
+    @Command(description = "Show a tenant's limits, after changing any that are given. Zero means the default.")
+    void limits(
+            @Parameters(index = "0", paramLabel = "NAME") String name,
+            @Parameters(index = "1..*", arity = "0..*", paramLabel = "LIMIT=VALUE") @Nullable Map<String, Long> changes)
+            throws IOException, InterruptedException {
+        connection.asAdmin(admin -> print(changes == null ? admin.limits(name) : admin.changeLimits(name, changes)));
+    }
+
+    @Command(description = "Show what a tenant has used.")
+    void usage(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
+        connection.asAdmin(admin -> print(admin.usage(name)));
     }
 
     @Command(description = "Delete a tenant with all its tables and files, for good.")

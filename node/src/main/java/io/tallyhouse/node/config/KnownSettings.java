@@ -1,6 +1,7 @@
 package io.tallyhouse.node.config;
 
 import com.google.common.collect.Sets;
+import io.tallyhouse.admission.AdmissionSettings;
 import io.tallyhouse.catalog.home.HomeSettings;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.cluster.ClusterSettings;
@@ -24,6 +25,7 @@ public final class KnownSettings {
     public static final List<Setting<?>> ALL = Stream.of(
                     NodeSettings.ALL,
                     ClusterSettings.ALL,
+                    AdmissionSettings.ALL,
                     ReplicationSettings.ALL,
                     StoreSettings.ALL,
                     S3Settings.ALL,

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Settings;
 import java.time.Duration;
 
@@ -17,12 +18,14 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
             .setMaxChunkSize(64 * 1024);
 
     private final Dispatcher dispatcher;
+    private final Admission admission;
     private final Duration idle;
     private final Duration stall;
     private final OpenConnections open;
 
-    Acceptor(Dispatcher dispatcher, Settings settings, MeterRegistry meters) {
+    Acceptor(Dispatcher dispatcher, Admission admission, Settings settings, MeterRegistry meters) {
         this.dispatcher = dispatcher;
+        this.admission = admission;
         this.idle = settings.get(S3Settings.IDLE);
         this.stall = settings.get(S3Settings.STALL);
         this.open = new OpenConnections(settings.get(S3Settings.MAX_CONNECTIONS));
@@ -35,6 +38,8 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
         Inbound inbound = new Inbound(channel.config());
         channel.pipeline().addLast(new HttpServerCodec(LIMITS), inbound);
         open.opened(channel);
-        Thread.ofVirtual().name("s3").start(new Connection(channel, inbound, open, dispatcher, idle, stall));
+        Thread.ofVirtual()
+                .name("s3")
+                .start(new Connection(channel, inbound, open, admission.newSeat(), dispatcher, idle, stall));
     }
 }

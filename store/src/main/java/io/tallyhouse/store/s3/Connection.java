@@ -4,6 +4,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.ReferenceCountUtil;
+import io.tallyhouse.admission.Seat;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ record Connection(
         SocketChannel channel,
         Inbound inbound,
         OpenConnections open,
+        Seat seat,
         Dispatcher dispatcher,
         Duration idle,
         Duration stall)
@@ -27,6 +29,7 @@ record Connection(
             }
         } finally {
             open.closed(channel);
+            seat.leave();
             inbound.close();
             var _ = channel.close();
         }
@@ -40,7 +43,7 @@ record Connection(
         }
         Exchange exchange = new Exchange(request, channel, inbound, stall);
         open.beganRequest(channel);
-        dispatcher.serve(exchange);
+        dispatcher.serve(exchange, seat);
         open.endedRequest(channel);
         return exchange.finish();
     }

@@ -1,7 +1,15 @@
 package io.tallyhouse.store.s3;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Seat;
+import io.tallyhouse.admission.Work;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.ObjectStore;
@@ -14,8 +22,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Takes a request through authentication to its operation, and turns any failure into S3's error reply. */
 final class Dispatcher {
+    /** A longer body outlasts its turn, and only the limit on bytes paces it from then on. */
+    private static final long MAX_WEIGHED_BYTES = 16 << 20;
+
     private final Authenticator authenticator;
     private final RequestMemory memory;
+    private final Admission admission;
     private final ObjectReads reads;
     private final ObjectWrites writes;
     private final Listings listings;
@@ -27,11 +39,13 @@ final class Dispatcher {
             ObjectStore store,
             RenderedObjects rendered,
             UploadReceipts receipts,
+            Admission admission,
             Settings settings,
             MeterRegistry meters) {
         long maxObjectBytes = settings.get(S3Settings.MAX_OBJECT_BYTES);
         this.memory = new RequestMemory(settings.get(S3Settings.REQUEST_MEMORY_BYTES));
         this.authenticator = authenticator;
+        this.admission = admission;
         this.reads = new ObjectReads(store, rendered);
         this.writes = new ObjectWrites(store, receipts, maxObjectBytes);
         this.listings = new Listings(store);
@@ -39,11 +53,12 @@ final class Dispatcher {
         this.meters = meters;
     }
 
-    void serve(Exchange exchange) {
+    void serve(Exchange exchange, Seat seat) {
         long startNanos = System.nanoTime();
         String operationName = "UNKNOWN";
         try {
             Call call = authenticate(exchange);
+            takeSeat(seat, call);
             Operation operation = Operation.of(exchange.request(), call.target());
             operationName = operation.name();
             checkNames(call.target());
@@ -88,9 +103,38 @@ final class Dispatcher {
         long bytes = RequestMemory.estimateBytes(operation, call.exchange().request());
         memory.take(tenant, bytes);
         try {
-            run(operation, call);
+            Pass pass = turn(tenant, call.exchange());
+            Pass.Outcome outcome = Pass.Outcome.FAILED;
+            try {
+                call.exchange().chargeBytesTo(pass);
+                run(operation, call);
+                outcome = Pass.Outcome.DONE;
+            } finally {
+                call.exchange().chargeBytesTo(Pass.FREE);
+                pass.finish(outcome, 0);
+            }
         } finally {
             memory.giveBack(tenant, bytes);
+        }
+    }
+
+    private static void takeSeat(Seat seat, Call call) {
+        try {
+            seat.take(call.grant().table().tenant());
+        } catch (RequestException refusal) {
+            call.exchange().closeAfterReply();
+            throw S3Error.SLOW_DOWN.because(refusal.getMessage());
+        }
+    }
+
+    private Pass turn(int tenant, Exchange exchange) {
+        try {
+            Pass pass = admission.admit(
+                    tenant, Work.STORE, Math.min(HttpUtil.getContentLength(exchange.request(), 0L), MAX_WEIGHED_BYTES));
+            Futures.await(pass.turn());
+            return pass;
+        } catch (RequestException refusal) {
+            throw S3Error.SLOW_DOWN.because(refusal.getMessage());
         }
     }
 
@@ -120,6 +164,9 @@ final class Dispatcher {
             return;
         }
         exchange.replyHeaders().clear();
+        if (refusal.error() == S3Error.SLOW_DOWN) {
+            exchange.replyHeaders().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
         try {
             exchange.send(refusal.error().status(), refusal.toXml());
         } catch (S3Exception clientGone) {

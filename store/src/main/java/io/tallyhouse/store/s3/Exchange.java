@@ -2,6 +2,7 @@ package io.tallyhouse.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tallyhouse.admission.Pass;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -33,13 +35,15 @@ final class Exchange {
     private final HttpHeaders replyHeaders = new DefaultHttpHeaders();
     private @Nullable HttpResponseStatus status;
     private boolean reusable;
+    private Pass pass = Pass.FREE;
 
     Exchange(HttpRequest request, SocketChannel channel, Inbound inbound, Duration stall) {
         this.request = request;
         this.channel = channel;
         this.stall = stall;
         this.patience = new Patience(stall);
-        this.body = new RequestBody(inbound, patience, HttpUtil.is100ContinueExpected(request) ? this::invite : null);
+        this.body = new RequestBody(
+                inbound, patience, this::pace, HttpUtil.is100ContinueExpected(request) ? this::invite : null);
         this.reusable = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
     }
 
@@ -107,6 +111,10 @@ final class Exchange {
         transmit(LastHttpContent.EMPTY_LAST_CONTENT, 0);
     }
 
+    void chargeBytesTo(Pass charged) {
+        pass = charged;
+    }
+
     void closeAfterReply() {
         reusable = false;
     }
@@ -128,6 +136,16 @@ final class Exchange {
         return body.discard(stall) && reusable;
     }
 
+    /** A stream cannot be refused halfway, so it sleeps off its tenant's debt. */
+    private void pace(int bytes) {
+        if (bytes > 0) {
+            long pauseNanos = pass.moved(bytes);
+            if (pauseNanos > 0) {
+                Uninterruptibles.sleepUninterruptibly(pauseNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
     private void invite() {
         transmit(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0);
     }
@@ -145,6 +163,7 @@ final class Exchange {
     }
 
     private void transmit(HttpObject message, int bytes) {
+        pace(bytes);
         long startNanos = System.nanoTime();
         ChannelFuture written = channel.writeAndFlush(message);
         // The piece earns its time beforehand, as we cannot see it leave bit by bit.

@@ -7,20 +7,23 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request's body as it came over the wire, with only HTTP's own framing removed. */
 final class RequestBody extends BulkStream {
     private final Inbound inbound;
     private final Patience patience;
+    private final IntConsumer pace;
     private @Nullable Runnable invitation;
     private ByteBuf current = Unpooled.EMPTY_BUFFER;
     private boolean arrived;
 
     /** @param invitation asks a waiting client for the body; it runs at the first read, so a refusal costs no upload */
-    RequestBody(Inbound inbound, Patience patience, @Nullable Runnable invitation) {
+    RequestBody(Inbound inbound, Patience patience, IntConsumer pace, @Nullable Runnable invitation) {
         this.inbound = inbound;
         this.patience = patience;
+        this.pace = pace;
         this.invitation = invitation;
     }
 
@@ -39,6 +42,7 @@ final class RequestBody extends BulkStream {
                 throw S3Error.REQUEST_TIMEOUT.because("the body was cut short, malformed or sent too slowly");
             }
             patience.waited(System.nanoTime() - startNanos, current.readableBytes());
+            pace.accept(current.readableBytes());
         }
         int count = Math.min(length, current.readableBytes());
         current.readBytes(target, offset, count);

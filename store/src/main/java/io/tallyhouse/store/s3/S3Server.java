@@ -10,6 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -36,12 +37,13 @@ public final class S3Server implements AutoCloseable {
             RenderedObjects rendered,
             SignedCredentials credentials,
             UploadReceipts receipts,
+            Admission admission,
             Settings settings,
             InstantSource clock,
             MeterRegistry meters) {
-        Dispatcher dispatcher =
-                new Dispatcher(new Authenticator(credentials, clock), store, rendered, receipts, settings, meters);
-        Acceptor acceptor = new Acceptor(dispatcher, settings, meters);
+        Dispatcher dispatcher = new Dispatcher(
+                new Authenticator(credentials, clock), store, rendered, receipts, admission, settings, meters);
+        Acceptor acceptor = new Acceptor(dispatcher, admission, settings, meters);
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
                 new DefaultThreadFactory("s3-io"),

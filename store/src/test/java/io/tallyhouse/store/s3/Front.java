@@ -8,6 +8,9 @@ import static software.amazon.awssdk.core.sync.RequestBody.fromBytes;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.admission.Accounts;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
@@ -60,6 +63,8 @@ final class Front implements AutoCloseable {
     final Map<String, String> renderings = new ConcurrentHashMap<>();
 
     final S3Client client;
+    final Accounts accounts;
+    private final Pulse pulse;
     private final S3Server server;
     private final List<S3Client> clients = new ArrayList<>();
 
@@ -71,12 +76,16 @@ final class Front implements AutoCloseable {
         this.store = store;
         RenderedObjects rendered = (table, path) ->
                 Optional.ofNullable(renderings.get(table.keyPrefix() + path)).flatMap(store::stat);
+        Admission admission = new Admission(new Settings(settings), System::nanoTime, meters);
+        accounts = admission.accounts();
+        pulse = new Pulse(admission);
         server = S3Server.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 store,
                 rendered,
                 ISSUER,
                 RECEIPTS,
+                admission,
                 new Settings(settings),
                 InstantSource.system(),
                 meters);
@@ -150,5 +159,6 @@ final class Front implements AutoCloseable {
     public void close() {
         clients.forEach(S3Client::close);
         server.close();
+        pulse.close();
     }
 }

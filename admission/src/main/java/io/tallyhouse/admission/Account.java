@@ -1,0 +1,179 @@
+package io.tallyhouse.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhouse.admission.proto.TenantReport;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * One tenant's standing on this node. Each bucket fills at the whole cluster's rate, and pays for what other nodes
+ * report too, so it does not matter how a tenant spreads its requests.
+ */
+final class Account {
+    private static final long TOLERATED_BACKLOG_SECONDS = 300;
+    private static final long SECONDS_PER_HALVING = 60;
+
+    /** A backlog may be the workers' fault, so it never stops a tenant. */
+    private static final int MAX_HALVINGS = 6;
+
+    private static final class Meter {
+        final Bucket bucket;
+        long used;
+        long unreported;
+
+        Meter(long nowNanos) {
+            bucket = new Bucket(nowNanos);
+        }
+    }
+
+    private final int tenant;
+    private final Map<Limit, Long> defaults;
+    private final Committers committers;
+    private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
+    private Map<Limit, Long> overrides = Map.of();
+    private long refused;
+    private long unreportedRefusals;
+    private boolean hasNews;
+    private int connectionsHere;
+    private int connectionsElsewhere;
+    private int slowdown = 1;
+
+    Account(int tenant, Map<Limit, Long> defaults, Committers committers, long nowNanos) {
+        this.tenant = tenant;
+        this.defaults = defaults;
+        this.committers = committers;
+        Limit.RATES.forEach(limit -> meters.put(limit, new Meter(nowNanos)));
+    }
+
+    synchronized long allowed(Limit limit) {
+        return requireNonNull(overrides.getOrDefault(limit, defaults.get(limit)));
+    }
+
+    synchronized Map<Limit, Long> overrides() {
+        return overrides;
+    }
+
+    /** Debts were counted at the old rates, so they end. */
+    synchronized void override(Map<Limit, Long> limits, long nowNanos) {
+        if (!limits.equals(overrides)) {
+            overrides = limits;
+            Limit.RATES.forEach(limit -> meter(limit).bucket.forgiveDebt(nowNanos));
+        }
+    }
+
+    /** A default is there to protect others, so it holds nobody back while they are idle. */
+    synchronized long waitNanos(Limit limit, long nowNanos) {
+        Bucket bucket = meter(limit).bucket;
+        if (bucket.waitNanos(nowNanos) > 0 && !binds(limit, nowNanos)) {
+            bucket.forgiveDebt(nowNanos);
+        }
+        return bucket.waitNanos(nowNanos);
+    }
+
+    synchronized void check(Limit limit, long nowNanos) {
+        long waitNanos = waitNanos(limit, nowNanos);
+        if (waitNanos > 0) {
+            countRefusal();
+            String reason = slowdownOf(limit) > 1 ? ", lowered until its expiry and collection catch up" : "";
+            throw OverLimit.refusal(
+                    "this tenant is over its limit '" + limit.key() + "' of " + allowed(limit) / slowdownOf(limit)
+                            + " a second" + reason,
+                    waitNanos);
+        }
+    }
+
+    synchronized void checkAndSpend(Limit limit, long cost, long nowNanos) {
+        check(limit, nowNanos);
+        spend(limit, cost, nowNanos);
+    }
+
+    synchronized void spend(Limit limit, long cost, long nowNanos) {
+        meter(limit).unreported += cost;
+        hasNews = true;
+        pay(limit, cost, nowNanos);
+    }
+
+    synchronized void countRefusal() {
+        refused++;
+        unreportedRefusals++;
+        hasNews = true;
+    }
+
+    synchronized void connect() {
+        if (connectionsHere + connectionsElsewhere >= allowed(Limit.CONNECTIONS)) {
+            countRefusal();
+            throw OverLimit.refusal("this tenant is at its limit 'connections' of " + allowed(Limit.CONNECTIONS), 0);
+        }
+        connectionsHere++;
+    }
+
+    synchronized void disconnect() {
+        connectionsHere--;
+    }
+
+    synchronized Optional<TenantReport> takeReport(long backlogSeconds) {
+        if (!hasNews && connectionsHere == 0 && backlogSeconds == 0) {
+            return Optional.empty();
+        }
+        TenantReport.Builder report = TenantReport.newBuilder()
+                .setTenant(tenant)
+                .setRefused(unreportedRefusals)
+                .setConnections(connectionsHere)
+                .setBacklogSeconds(backlogSeconds);
+        for (Meter meter : meters.values()) {
+            report.addSpent(meter.unreported);
+            meter.unreported = 0;
+        }
+        unreportedRefusals = 0;
+        hasNews = false;
+        return Optional.of(report.build());
+    }
+
+    synchronized void hear(TenantReport report, long nowNanos) {
+        refused += report.getRefused();
+        for (int index = 0; index < Math.min(report.getSpentCount(), Limit.RATES.size()); index++) {
+            if (report.getSpent(index) > 0) {
+                pay(Limit.RATES.get(index), report.getSpent(index), nowNanos);
+            }
+        }
+    }
+
+    synchronized void stand(int connectionsOnOtherNodes, long backlogSeconds) {
+        connectionsElsewhere = connectionsOnOtherNodes;
+        long halvings = Math.ceilDiv(backlogSeconds - TOLERATED_BACKLOG_SECONDS, SECONDS_PER_HALVING);
+        slowdown = 1 << Math.clamp(halvings, 0, MAX_HALVINGS);
+    }
+
+    synchronized Usage usage() {
+        Map<Limit, Long> amounts = new EnumMap<>(Limit.class);
+        Limit.RATES.forEach(limit -> amounts.put(limit, meter(limit).used));
+        amounts.put(Limit.CONNECTIONS, (long) connectionsHere + connectionsElsewhere);
+        return new Usage(amounts, refused, slowdown);
+    }
+
+    private Meter meter(Limit limit) {
+        return requireNonNull(meters.get(limit));
+    }
+
+    private void pay(Limit limit, long cost, long nowNanos) {
+        meter(limit).used += cost;
+        meter(limit).bucket.spend((double) cost * slowdownOf(limit) / allowed(limit), nowNanos);
+        if (isCommits(limit)) {
+            committers.saw(tenant, nowNanos);
+        }
+    }
+
+    private boolean binds(Limit limit, long nowNanos) {
+        return overrides.containsKey(limit) || slowdownOf(limit) > 1 || committers.anyBut(tenant, nowNanos);
+    }
+
+    private int slowdownOf(Limit limit) {
+        return isCommits(limit) ? slowdown : 1;
+    }
+
+    private static boolean isCommits(Limit limit) {
+        return limit == Limit.COMMITS || limit == Limit.LARGE_COMMITS;
+    }
+}

@@ -1,0 +1,98 @@
+package io.tallyhouse.admission;
+
+import com.google.common.collect.Maps;
+import io.tallyhouse.admission.proto.TenantReport;
+import io.tallyhouse.admission.proto.UsageReport;
+import io.tallyhouse.model.Settings;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** Every tenant's account on this node, and what keeps them in step with the other nodes'. */
+public final class Accounts {
+    /** A dead node's connections stop counting after this long. */
+    private static final long REPORT_LIFE_NANOS = 2_000_000_000L;
+
+    private record Heard(UsageReport report, long atNanos) {}
+
+    private final Map<Integer, Account> byTenant = new ConcurrentHashMap<>();
+    private final Map<String, Heard> byNode = new ConcurrentHashMap<>();
+    private final Map<Limit, Long> defaults;
+    private final Committers committers;
+    private final LongSupplier nanoTime;
+    private long limitsVersion;
+
+    Accounts(Settings settings, LongSupplier nanoTime) {
+        this.defaults =
+                Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Limit.class), limit -> settings.get(limit.setting())));
+        this.committers = new Committers(nanoTime.getAsLong());
+        this.nanoTime = nanoTime;
+    }
+
+    public Map<Limit, Long> defaults() {
+        return defaults;
+    }
+
+    public Usage usage(int tenant) {
+        return of(tenant).usage();
+    }
+
+    /** Those that an operator has set. */
+    public Map<Limit, Long> overrides(int tenant) {
+        return of(tenant).overrides();
+    }
+
+    public synchronized long limitsVersion() {
+        return limitsVersion;
+    }
+
+    /** Replaces all that operators have set, for all tenants, unless a later version has arrived first. */
+    public synchronized void override(long version, Map<Integer, Map<String, Long>> limits) {
+        if (version > limitsVersion) {
+            limitsVersion = version;
+            limits.keySet().forEach(this::of);
+            byTenant.forEach((tenant, account) ->
+                    account.override(Limit.byName(limits.getOrDefault(tenant, Map.of())), nanoTime.getAsLong()));
+        }
+    }
+
+    Account of(int tenant) {
+        Account known = byTenant.get(tenant);
+        return known != null
+                ? known
+                : byTenant.computeIfAbsent(
+                        tenant, _ -> new Account(tenant, defaults, committers, nanoTime.getAsLong()));
+    }
+
+    void hear(String node, UsageReport report) {
+        long nowNanos = nanoTime.getAsLong();
+        byNode.put(node, new Heard(report, nowNanos));
+        report.getTenantsList().forEach(tenant -> of(tenant.getTenant()).hear(tenant, nowNanos));
+    }
+
+    /** Brings each account up to date with what was heard, and returns this node's news. */
+    UsageReport settle(Map<Integer, Duration> backlogsHere) {
+        byNode.values().removeIf(heard -> nanoTime.getAsLong() - heard.atNanos() > REPORT_LIFE_NANOS);
+        Map<Integer, Integer> connections = new HashMap<>();
+        Map<Integer, Long> backlogSeconds = new HashMap<>();
+        for (Heard heard : byNode.values()) {
+            for (TenantReport tenant : heard.report().getTenantsList()) {
+                connections.merge(tenant.getTenant(), tenant.getConnections(), Integer::sum);
+                backlogSeconds.merge(tenant.getTenant(), tenant.getBacklogSeconds(), Math::max);
+            }
+        }
+        backlogsHere.keySet().forEach(this::of);
+        UsageReport.Builder news = UsageReport.newBuilder();
+        byTenant.forEach((tenant, account) -> {
+            long hereSeconds = backlogsHere.getOrDefault(tenant, Duration.ZERO).toSeconds();
+            account.stand(
+                    connections.getOrDefault(tenant, 0),
+                    Math.max(hereSeconds, backlogSeconds.getOrDefault(tenant, 0L)));
+            account.takeReport(hereSeconds).ifPresent(news::addTenants);
+        });
+        return news.build();
+    }
+}

@@ -1,0 +1,84 @@
+package io.tallyhouse.admission;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.tallyhouse.admission.FairQueue.Patience;
+import io.tallyhouse.model.Settings;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** A node's fair queues. */
+final class Queues {
+    private static final Patience COMMITS =
+            new Patience(Duration.ofSeconds(1), Duration.ofMillis(100), Duration.ofSeconds(2));
+
+    /** Some stock clients never resend, so these wait where a commit would be refused. */
+    private static final Patience OTHERS =
+            new Patience(Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofSeconds(1));
+
+    private static final Patience STORE =
+            new Patience(Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofMillis(250));
+
+    /** However busy commits are, the rest keep these. */
+    private static final int MIN_OTHER_SLOTS = 4;
+
+    private static final int TICKS_AVERAGED = 8;
+
+    private final FairQueue commits;
+    private final FairQueue others;
+    private final FairQueue store;
+    private final Map<Integer, FairQueue> shards = new ConcurrentHashMap<>();
+    private final int idleOtherSlots;
+    private final int shardSlots;
+    private final LongSupplier nanoTime;
+    private double commitsUnderWay;
+    private volatile int otherSlots;
+
+    Queues(Settings settings, LongSupplier nanoTime, MeterRegistry metrics) {
+        int commitSlots = settings.get(AdmissionSettings.COMMIT_SLOTS);
+        int storeSlots = settings.get(AdmissionSettings.STORE_SLOTS);
+        this.idleOtherSlots = settings.get(AdmissionSettings.OTHER_SLOTS);
+        this.otherSlots = idleOtherSlots;
+        this.shardSlots = settings.get(AdmissionSettings.SHARD_SLOTS);
+        this.nanoTime = nanoTime;
+        this.commits = new FairQueue("this node", () -> commitSlots, COMMITS, nanoTime);
+        this.others = new FairQueue("this node", () -> otherSlots, OTHERS, nanoTime);
+        this.store = new FairQueue("the store", () -> storeSlots, STORE, nanoTime);
+        Map.of("commits", commits, "others", others, "store", store).forEach((name, queue) -> {
+            metrics.gauge("tallyhouse.admission.slots", Tags.of("queue", name), queue, FairQueue::heldSlots);
+            metrics.gauge("tallyhouse.admission.waiting", Tags.of("queue", name), queue, FairQueue::waiting);
+        });
+    }
+
+    FairQueue of(Work work) {
+        return switch (work) {
+            case COMMIT -> commits;
+            case STORE, INGEST -> store;
+            default -> others;
+        };
+    }
+
+    FairQueue ofShard(int shard) {
+        FairQueue known = shards.get(shard);
+        return known != null
+                ? known
+                : shards.computeIfAbsent(
+                        shard, _ -> new FairQueue("shard " + shard, () -> shardSlots, COMMITS, nanoTime));
+    }
+
+    /**
+     * Commits under way are their rate times their latency. Dividing by that makes other work give way both when there
+     * are more commits and when it slows them down, with no target latency to set.
+     */
+    void tick() {
+        commitsUnderWay += (commits.heldSlots() - commitsUnderWay) / TICKS_AVERAGED;
+        otherSlots = Math.max(
+                Math.min(MIN_OTHER_SLOTS, idleOtherSlots), (int) Math.round(idleOtherSlots / (1 + commitsUnderWay)));
+        commits.tick();
+        others.tick();
+        store.tick();
+        shards.values().forEach(FairQueue::tick);
+    }
+}

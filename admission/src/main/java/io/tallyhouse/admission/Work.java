@@ -1,0 +1,62 @@
+package io.tallyhouse.admission;
+
+/** The kinds of request: which limit pays for each, what it costs, and where it waits. */
+public enum Work {
+    /** A body's bytes stand for its files and columns, and are known before it is parsed. */
+    COMMIT(Limit.COMMITS, 1, 2 << 10, 0, 1),
+    LARGE_COMMIT(Limit.LARGE_COMMITS, 1, 2 << 10, 0, 1),
+    /** It has manifests to read, and metadata to render. */
+    ENGINE_COMMIT(Limit.COMMITS, 10, 2 << 10, 4 << 10, 0.2),
+    RESTORE(Limit.LARGE_COMMITS, 100, 0, 0, 1),
+    /** It takes four commands. */
+    DDL(Limit.DDL, 1, 16 << 10, 0, 4),
+    READ(Limit.READS, 1, 4 << 10, 4 << 10, 1),
+    LISTING(Limit.READS, 1, 4 << 10, 4 << 10, 4),
+    PIN(Limit.PINS, 1, 4 << 10, 0, 1),
+    SIGN_IN(Limit.TOKENS, 1, 0, 0, 1),
+    INGEST(Limit.BYTES, 16 << 10, 1, 0, 1.0 / (256 << 10)),
+    /** Its bytes are charged as they move. */
+    STORE(Limit.BYTES, 16 << 10, 0, 0, 1.0 / (256 << 10));
+
+    private static final int SMALL_COMMIT_BYTES = 64 << 10;
+
+    private final Limit limit;
+    private final int baseCost;
+    private final int requestBytesPerUnit;
+    private final int replyBytesPerUnit;
+    private final double slotsPerUnit;
+
+    Work(Limit limit, int baseCost, int requestBytesPerUnit, int replyBytesPerUnit, double slotsPerUnit) {
+        this.limit = limit;
+        this.baseCost = baseCost;
+        this.requestBytesPerUnit = requestBytesPerUnit;
+        this.replyBytesPerUnit = replyBytesPerUnit;
+        this.slotsPerUnit = slotsPerUnit;
+    }
+
+    /** Whether its reply can be replaced with a refusal, which promises that nothing changed. */
+    public boolean onlyReads() {
+        return limit == Limit.READS;
+    }
+
+    Work sized(long requestBytes) {
+        return this == COMMIT && requestBytes > SMALL_COMMIT_BYTES ? LARGE_COMMIT : this;
+    }
+
+    Limit limit() {
+        return limit;
+    }
+
+    long cost(long requestBytes) {
+        return baseCost + (requestBytesPerUnit == 0 ? 0 : requestBytes / requestBytesPerUnit);
+    }
+
+    long replyCost(long replyBytes) {
+        return replyBytesPerUnit == 0 ? 0 : replyBytes / replyBytesPerUnit;
+    }
+
+    /** A cost in the units of a queue, where a small commit is one. */
+    long weight(long cost) {
+        return (long) Math.ceil(cost * slotsPerUnit);
+    }
+}

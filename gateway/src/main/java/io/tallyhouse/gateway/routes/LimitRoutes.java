@@ -1,0 +1,93 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.admission.Accounts;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.admission.Usage;
+import io.tallyhouse.catalog.home.Tenant;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.LimitFeed;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Tenants' limits and usage. */
+public record LimitRoutes(Backend backend) implements RouteSet {
+    private static final String TENANT = "/admin/v1/tenants/{tenant}";
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.operator(GET, TENANT + "/limits", this::read);
+        routes.operator(POST, TENANT + "/limits", this::change);
+        routes.operator(GET, TENANT + "/usage", request -> usage(named(request)));
+        routes.tenant(GET, Routes.PREFIX + "/usage", request -> usage(request.tenant()));
+    }
+
+    private Response read(Request request) {
+        Tenant tenant = named(request);
+        refresh();
+        return described(accounts().overrides(tenant.id()));
+    }
+
+    private Response change(Request request) {
+        Fields body = new Fields(request.json());
+        Map<String, Long> changes = new HashMap<>();
+        body.object().fieldNames().forEachRemaining(name -> changes.put(name, body.count(name)));
+        var _ = Limit.byName(changes);
+        Map<String, Long> set = backend.home().limits().change(request.path("tenant"), changes);
+        try {
+            refresh();
+        } catch (RequestException afterTheChange) {
+            throw Failure.UNKNOWN.because("the limits are saved, but not yet in force here", afterTheChange);
+        }
+        return described(Limit.byName(set));
+    }
+
+    private Response usage(Tenant tenant) {
+        Usage usage = accounts().usage(tenant.id());
+        ObjectNode reply = Json.object();
+        reply.set("limits", inForce(accounts().overrides(tenant.id())));
+        reply.set(
+                "used",
+                json(usage.used())
+                        .put(Limit.TABLES.key(), backend.home().tenants().tableCount(tenant)));
+        return Response.json(reply.put("refused", usage.refused()).put("slowdown", usage.slowdown()));
+    }
+
+    private Response described(Map<Limit, Long> set) {
+        return Response.json(
+                Json.object().<ObjectNode>set("limits", inForce(set)).<ObjectNode>set("set", json(set)));
+    }
+
+    private ObjectNode inForce(Map<Limit, Long> set) {
+        return json(accounts().defaults()).setAll(json(set));
+    }
+
+    private static ObjectNode json(Map<Limit, Long> values) {
+        ObjectNode json = Json.object();
+        new TreeMap<>(values).forEach((limit, value) -> json.put(limit.key(), value));
+        return json;
+    }
+
+    private void refresh() {
+        new LimitFeed(backend.home().limits(), accounts()).run();
+    }
+
+    private Tenant named(Request request) {
+        return backend.home().tenants().named(request.path("tenant"));
+    }
+
+    private Accounts accounts() {
+        return backend.admission().accounts();
+    }
+}
