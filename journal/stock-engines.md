@@ -21,6 +21,11 @@ A scan that survives compaction and expiry proves nothing unless the collector w
 treats a twin table alike, and waits until the twin's file is gone. That control failed at first, and showed that the test
 was empty: it changed a table property through a load, which took a hold on the same files as Spark's.
 
+The streaming tests were checked by turning off the stand-ins for expired markers. Spark then wrote its batch twice.
+Flink sent its files again, which the server refused as already added.
+In the same run tokens lasted 20 s, and every other test of Spark and
+Trino passed, so both renew theirs.
+
 ## The kit's made-up files
 
 The kit commits paths such as `/path/to/data-a.parquet`, which the server must refuse.
