@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** One client thread's requests, each a single attempt on one node, so that every answer can be recorded as it came. */
 final class Caller {
     private static final Duration FIRST_TIMEOUT = Duration.ofMillis(1_500);
+    /** A client with one node has nowhere else to go, and waits long enough to be refused. */
+    private static final Duration LONE_TIMEOUT = Duration.ofSeconds(8);
+
     private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(24);
     private static final Duration PATIENCE = Duration.ofMinutes(6);
 
@@ -126,7 +129,7 @@ final class Caller {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(atMostMs + 1)));
     }
 
-    /** Staying a while with one node keeps some clients with one that is cut off, and others working. */
+    
     private ClusterFile.Entry nextNode() {
         if (silences > 0 || random.nextInt(4) == 0) {
             node = random.nextInt(nodes.size());
@@ -136,7 +139,8 @@ final class Caller {
 
     private Reply attempt(HttpRequest.Builder request) {
         String nodeId = nodes.get(node).id();
-        long timeoutMs = Math.min(FIRST_TIMEOUT.toMillis() << Math.min(silences / 2, 8), LONGEST_TIMEOUT.toMillis());
+        Duration first = nodes.size() == 1 ? LONE_TIMEOUT : FIRST_TIMEOUT;
+long timeoutMs = Math.min(first.toMillis() << Math.min(silences / 2, 8), LONGEST_TIMEOUT.toMillis());
         long beginUs = history.nowUs();
         var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         try {

@@ -69,7 +69,7 @@ public final class Clients implements AutoCloseable {
             startBusy(customer.caller(), customer.busy());
             startShared(customer.caller(), customer.shared());
             repeat(customer.caller(), 500, caller -> new Lifecycle(caller)::live);
-            repeat(customer.caller(), 60, caller -> new Lifecycle(caller)::lookUp);
+            customer.caller().oneForEachNode().forEach(loyal -> repeat(loyal, 150, caller -> new Lifecycle(caller)::lookUp));
             repeat(
                     customer.caller(),
                     1_000,
@@ -106,10 +106,15 @@ public final class Clients implements AutoCloseable {
     }
 
     private void startBusy(Caller parent, Subject table) {
+        // These keep asking a node that is cut off, and keep the others committing meanwhile.
+        for (Caller loyal : parent.oneForEachNode()) {
+            repeat(loyal, 100, caller -> new Writer(caller, table)::append);
+            repeat(loyal, 100, caller -> new Watcher(caller, table)::readHead);
+        }
+        repeat(parent, 100, caller -> new Writer(caller, table)::append);
         for (int twice = 0; twice < 2; twice++) {
-            repeat(parent, 60, caller -> new Writer(caller, table)::append);
             repeat(parent, 400, caller -> new Writer(caller, table)::rewrite);
-            repeat(parent, 40, caller -> new Watcher(caller, table)::readHead);
+            
             repeat(parent, 200, caller -> new ObjectRace(caller, table)::run);
         }
         repeat(parent, 100, caller -> new Writer(caller, table)::appendByJavaClient);

@@ -112,7 +112,7 @@ public final class Nemesis implements AutoCloseable {
                 victim.damageDisk(random);
             }
         }
-        pause(1_000, 6_000);
+        pause(2_000, 9_000);
         if (fault == Fault.PAUSE) {
             victim.signal("CONT");
         }
@@ -150,7 +150,7 @@ public final class Nemesis implements AutoCloseable {
         for (int turn = 0; turn < 2 * machines.size(); turn++) {
             network.heal();
             isolate(machines.get(turn % machines.size()));
-            pause(700, 2_500);
+            pause(1_000, 3_500);
         }
     }
 
