@@ -99,6 +99,24 @@ class HistoryRoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void anOldTablesUuidInTheBodyNeverReachesTheTableThatTookItsName() {
+        table.append("a");
+        String body = "{'table-uuid':'%s','snapshot-id':1}".formatted(table.id());
+        Caller keyed = acme.caller.keyed("k");
+        assertThat(keyed.post(table.path() + "/restore", body).snapshotId()).isEqualTo(2);
+        acme.caller.delete(table.path()).ok();
+        TestTable recreated = acme.table("t");
+        recreated.append("b");
+        recreated.append("c");
+
+        acme.caller.post(table.path() + "/restore", body).refused(404, "does not exist");
+        acme.caller.post(table.path() + "/pins", body).refused(404, "does not exist");
+        acme.caller.send("PUT", table.path() + "/tags/old", body).refused(404, "does not exist");
+        assertThat(keyed.post(table.path() + "/restore", body).snapshotId()).isEqualTo(2);
+        assertThat(recreated.files("")).containsExactlyInAnyOrder("b", "c");
+    }
+
+    @Test
     void aPinOutlivesRenameAndDropAndItsCredentialsOutliveIt() {
         table.append("a");
         JsonNode pin =

@@ -73,6 +73,7 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
         } catch (RequestException refusal) {
             // The table may have been renamed, or the tag removed, since the first attempt.
             TableId table = request.query("table-uuid")
+                    .or(choice::tableUuid)
                     .map(request.tenant()::tableWithUuid)
                     .orElseGet(
                             () -> backend.home().names().find(request.tenant(), Names.Kind.TABLE, request.tableName()))

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Which snapshot a request means: by id, by time, by tag, or with none of them the head. */
-record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String> tag) {
+record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String> tag, Optional<String> tableUuid) {
     SnapshotChoice {
         if (Stream.of(id.isPresent(), timestampMs.isPresent(), tag.isPresent())
                         .filter(given -> given)
@@ -23,14 +23,20 @@ record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String
 
     static SnapshotChoice inQuery(Request request) {
         return new SnapshotChoice(
-                request.queryNumber("snapshot-id"), request.queryNumber("timestamp-ms"), request.query("tag"));
+                request.queryNumber("snapshot-id"),
+                request.queryNumber("timestamp-ms"),
+                request.query("tag"),
+                Optional.empty());
     }
 
     /** @param otherFields what else the body may hold; a misspelt choice must not turn into the head */
     static SnapshotChoice inBody(Fields body, String... otherFields) {
         body.allowing(Sets.union(Set.of("snapshot-id", "timestamp-ms", "tag", "table-uuid"), Set.of(otherFields)));
         return new SnapshotChoice(
-                body.optionalCount("snapshot-id"), body.optionalCount("timestamp-ms"), body.optionalText("tag"));
+                body.optionalCount("snapshot-id"),
+                body.optionalCount("timestamp-ms"),
+                body.optionalText("tag"),
+                body.optionalText("table-uuid"));
     }
 
     boolean isHead() {
@@ -39,6 +45,10 @@ record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String
 
     /** Empty for the head, which only the shard can name at the moment that it acts. */
     OptionalLong resolve(Tables tables, TableRef table) {
+        if (tableUuid.isPresent()
+                && !tableUuid.get().equalsIgnoreCase(table.id().toString())) {
+            throw Failure.NO_SUCH_TABLE.because("a table with this name and table-uuid does not exist");
+        }
         if (timestampMs.isPresent()) {
             return OptionalLong.of(
                     tables.snapshotAt(table, timestampMs.getAsLong()).getId());
