@@ -31,6 +31,7 @@ final class Lifecycle {
     private final Caller caller;
     private final String tables;
     private List<Request> lastRound = List.of();
+    private @Nullable String lastUuid;
 
     Lifecycle(Caller caller) {
         this.caller = caller;
@@ -60,6 +61,8 @@ final class Lifecycle {
         Change append =
                 Change.append(caller, table, List.of(Patient.get(table::uploadRow), Patient.get(table::uploadRow)));
         append.settle(caller);
+        restoreTheLastTable(table);
+        lastUuid = uuid;
         try (Pinned pin = Pinned.head(caller, table)) {
             Request rename = new Request(
                     "POST",
@@ -75,6 +78,16 @@ final class Lifecycle {
             caller.rest(1_500);
             append.attempt(caller);
             pin.read(Integer.MAX_VALUE);
+        }
+    }
+
+    /** If this reached the table that has the name now, it would empty it. */
+    private void restoreTheLastTable(Subject successor) {
+        if (lastUuid != null) {
+            Reply reply = new Request("POST", successor.route("/restore"), Map.of("table-uuid", lastUuid, "snapshot-id", 0)).settle(caller);
+            if (reply.status() != 404) {
+                caller.history().unexpected("a restore of the dropped table " + lastUuid + " got " + reply);
+            }
         }
     }
 
