@@ -129,7 +129,6 @@ final class Caller {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(atMostMs + 1)));
     }
 
-    
     private ClusterFile.Entry nextNode() {
         if (silences > 0 || random.nextInt(4) == 0) {
             node = random.nextInt(nodes.size());
@@ -140,7 +139,7 @@ final class Caller {
     private Reply attempt(HttpRequest.Builder request) {
         String nodeId = nodes.get(node).id();
         Duration first = nodes.size() == 1 ? LONE_TIMEOUT : FIRST_TIMEOUT;
-long timeoutMs = Math.min(first.toMillis() << Math.min(silences / 2, 8), LONGEST_TIMEOUT.toMillis());
+        long timeoutMs = Math.min(first.toMillis() << Math.min(silences / 2, 8), LONGEST_TIMEOUT.toMillis());
         long beginUs = history.nowUs();
         var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         try {

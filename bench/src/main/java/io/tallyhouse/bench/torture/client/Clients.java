@@ -69,7 +69,9 @@ public final class Clients implements AutoCloseable {
             startBusy(customer.caller(), customer.busy());
             startShared(customer.caller(), customer.shared());
             repeat(customer.caller(), 500, caller -> new Lifecycle(caller)::live);
-            customer.caller().oneForEachNode().forEach(loyal -> repeat(loyal, 150, caller -> new Lifecycle(caller)::lookUp));
+            customer.caller()
+                    .oneForEachNode()
+                    .forEach(loyal -> repeat(loyal, 150, caller -> new Lifecycle(caller)::lookUp));
             repeat(
                     customer.caller(),
                     1_000,
@@ -114,7 +116,7 @@ public final class Clients implements AutoCloseable {
         repeat(parent, 100, caller -> new Writer(caller, table)::append);
         for (int twice = 0; twice < 2; twice++) {
             repeat(parent, 400, caller -> new Writer(caller, table)::rewrite);
-            
+
             repeat(parent, 200, caller -> new ObjectRace(caller, table)::run);
         }
         repeat(parent, 100, caller -> new Writer(caller, table)::appendByJavaClient);

@@ -84,7 +84,9 @@ final class Lifecycle {
     /** If this reached the table that has the name now, it would empty it. */
     private void restoreTheLastTable(Subject successor) {
         if (lastUuid != null) {
-            Reply reply = new Request("POST", successor.route("/restore"), Map.of("table-uuid", lastUuid, "snapshot-id", 0)).settle(caller);
+            Reply reply = new Request(
+                            "POST", successor.route("/restore"), Map.of("table-uuid", lastUuid, "snapshot-id", 0))
+                    .settle(caller);
             if (reply.status() != 404) {
                 caller.history().unexpected("a restore of the dropped table " + lastUuid + " got " + reply);
             }

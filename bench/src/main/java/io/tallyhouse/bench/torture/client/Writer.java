@@ -123,7 +123,7 @@ final class Writer {
             case 2 -> change.settleTwice(caller);
             default -> change.settle(caller);
         };
-        
+
         if (reply.isSuccess()) {
             landed.addLast(change);
         }
