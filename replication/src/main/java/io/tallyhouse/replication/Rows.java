@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A consistent view of one group's rows, ordered by unsigned key bytes. Keys starting with 0xFF are reserved. */
 public interface Rows {
+    /** The caller must not change the array. */
     byte @Nullable [] get(byte[] key);
 
     /** The rows in {@code [from, to)}. The cursor starts on the first. */

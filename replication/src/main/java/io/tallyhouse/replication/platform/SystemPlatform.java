@@ -30,8 +30,10 @@ public final class SystemPlatform implements Platform {
     private final InstantSource wallClock;
 
     public SystemPlatform(Settings settings, InstantSource wallClock) {
+        // A thread that is busier is woken less often, and finds more of its code and rows still in the cache.
         int threads = Math.min(
-                settings.get(ReplicationSettings.THREADS), Runtime.getRuntime().availableProcessors());
+                settings.get(ReplicationSettings.THREADS),
+                Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         ThreadFactory loopThreads = threads("group-loop");
         this.loops = Stream.generate(() -> new ThreadLoop(loopThreads))
                 .limit(threads)

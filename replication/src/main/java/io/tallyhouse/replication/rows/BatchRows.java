@@ -31,6 +31,7 @@ final class BatchRows extends RocksView implements WritableRows {
     /** Where pending writes move when a command scans, since RocksDB can merge only this kind into a cursor. */
     private final WriteBatchWithIndex scannable = new WriteBatchWithIndex(true);
 
+    private final HotRows hot = new HotRows();
     private final WriteBatch plain = new WriteBatch();
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private boolean scanned;
@@ -43,6 +44,16 @@ final class BatchRows extends RocksView implements WritableRows {
 
     @Override
     byte @Nullable [] read(ReadOptions options, byte[] key) throws RocksDBException {
+        HotRows.Row known = hot.find(key);
+        if (known != null) {
+            return known.value;
+        }
+        byte[] value = readCold(options, key);
+        hot.add(key, value);
+        return value;
+    }
+
+    private byte @Nullable [] readCold(ReadOptions options, byte[] key) throws RocksDBException {
         Map.Entry<byte[], byte @Nullable []> written = pending.ceilingEntry(key);
         if (written != null && Arrays.equals(written.getKey(), key)) {
             return written.getValue();
@@ -64,12 +75,14 @@ final class BatchRows extends RocksView implements WritableRows {
     @Override
     public void put(byte[] key, byte[] value) {
         pending.put(checked(key), value);
+        hot.update(key, value);
         pendingBytes += key.length + value.length;
     }
 
     @Override
     public void delete(byte[] key) {
         pending.put(checked(key).clone(), null);
+        hot.update(key, null);
         pendingBytes += key.length;
     }
 

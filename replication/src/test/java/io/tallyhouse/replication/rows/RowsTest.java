@@ -120,8 +120,10 @@ class RowsTest {
 
     private static String exercise(WritableRows rows, Random random) {
         StringBuilder seen = new StringBuilder();
+        // Most commands never scan, so that their writes wait on the heap across entries.
+        int kinds = random.nextInt(4) == 0 ? 6 : 5;
         for (int i = 0; i < 30; i++) {
-            switch (random.nextInt(6)) {
+            switch (random.nextInt(kinds)) {
                 case 0, 1, 2 -> rows.put(key(random), key(random));
                 case 3 -> rows.delete(key(random));
                 case 4 -> seen.append(Arrays.toString(rows.get(key(random))));
