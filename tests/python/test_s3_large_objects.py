@@ -12,7 +12,7 @@ import pytest
 from cluster import Cluster
 from storage import BUCKET, Storage
 
-pytestmark = [pytest.mark.long, pytest.mark.parametrize("cluster", ["-Xmx256m"], indirect=True)]
+pytestmark = [pytest.mark.long, pytest.mark.parametrize("cluster", ["-Xms256m -Xmx256m"], indirect=True)]
 
 MAX_RESIDENT_BYTES = 1_000_000_000
 # An odd length, so that pieces which arrive out of order differ from those expected.

@@ -33,7 +33,7 @@ public final class DemoCommand implements Subcommand {
     private static final int COMMITS_BEFORE_KILL = 40;
     private static final int COMMITS = 100;
     /** These nodes live for seconds, so the optimizing compiler would only take cores from them. */
-    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-Xmx768m");
+    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx768m");
 
     @Spec
     CommandSpec spec;

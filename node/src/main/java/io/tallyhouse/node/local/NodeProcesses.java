@@ -35,7 +35,7 @@ final class NodeProcesses {
     /** The default limits on requests in progress and on caches add up to nearly this. */
     private static final long MIN_HEAP_MB = 2048;
 
-    private static final long MAX_HEAP_MB = 8192;
+    private static final long MAX_HEAP_MB = 3072;
 
     private final Layout layout;
     private final Lifetime lifetime;
@@ -58,7 +58,7 @@ final class NodeProcesses {
         Resources.readLines(Resources.getResource(NodeProcesses.class, "jvm.options"), UTF_8).stream()
                 .filter(line -> line.startsWith("-"))
                 .forEach(command::add);
-        command.add("-Xmx" + heapMb(layout.nodeIds().size()) + "m");
+        command.addAll(shareOfMachine(layout.nodeIds().size()));
         command.addAll(jvmOptions);
         Splitter.on(' ')
                 .omitEmptyStrings()
@@ -122,6 +122,17 @@ final class NodeProcesses {
                 .commandLine()
                 .filter(line -> (line + " ").contains(arguments))
                 .isPresent();
+    }
+
+    /** Sized for the whole machine, each node's thread pools would wake one another more than they would work. */
+    private static List<String> shareOfMachine(int nodes) {
+        int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
+        return List.of(
+                "-Xms" + heapMb(nodes) + "m",
+                "-Xmx" + heapMb(nodes) + "m",
+                "-XX:+AlwaysPreTouch",
+                "-XX:ActiveProcessorCount=" + cores,
+                "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(4, cores / 2));
     }
 
     /** The heaps share a third of the memory; the rest is for RocksDB, the page cache and the clients. */
