@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg;
 
 import io.tallyhouse.iceberg.commit.ImportMemory;
 import io.tallyhouse.iceberg.commit.TableCommitter;
+import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Listings;
@@ -25,18 +26,18 @@ public final class IcebergService {
     private final RenderedObjects renderedObjects;
 
     public IcebergService(Catalog catalog, ObjectStore store, Settings settings) {
-        // History gets half of the memory, and four other caches share the rest.
+        // History gets half of the memory, three other caches an eighth each, and definitions the last eighth.
         long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
         long cacheBytes = historyBytes / 4;
-        Parts parts = new Parts(catalog.tables(), cacheBytes);
-        Layouts layouts = new Layouts(parts, cacheBytes);
+        Parts parts = new Parts(catalog.tables(), cacheBytes / 2);
+        Layouts layouts = new Layouts(parts, cacheBytes / 2);
         Histories histories =
                 new Histories(catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
         Listings listings = new Listings(parts, histories);
         Renderings renderings = new Renderings(catalog, store);
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
-        loader = new TableLoader(catalog, listings, lists);
+        loader = new TableLoader(catalog, listings, lists, new EncodedListings(cacheBytes));
         committer = new TableCommitter(catalog, store, listings, layouts, lists, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.render.ManifestLists;
@@ -21,11 +22,13 @@ public final class TableLoader {
     private final Catalog catalog;
     private final Listings listings;
     private final ManifestLists lists;
+    private final EncodedListings encoded;
 
-    TableLoader(Catalog catalog, Listings listings, ManifestLists lists) {
+    TableLoader(Catalog catalog, Listings listings, ManifestLists lists, EncodedListings encoded) {
         this.catalog = catalog;
         this.listings = listings;
         this.lists = lists;
+        this.encoded = encoded;
     }
 
     /** Holds and renders the current snapshot. */
@@ -45,6 +48,11 @@ public final class TableLoader {
     /** The reply to a change that has been applied. */
     public Listing afterChange(TableId table) {
         return Refusals.afterChange(() -> loadEvenIfDropped(TableRef.byId(table)));
+    }
+
+    /** The bytes are shared, and must not be changed. */
+    public byte[] metadataJson(Listing listing) {
+        return encoded.of(listing);
     }
 
     private Listing loadEvenIfDropped(TableRef table) {

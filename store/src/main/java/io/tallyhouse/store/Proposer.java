@@ -52,6 +52,9 @@ final class Proposer {
         for (List<Change> open = changes; !open.isEmpty(); ) {
             Round round = new Round(peers, holders, ballots.next(), deadline);
             List<Change> left = round.run(open);
+            if (left.isEmpty()) {
+                return;
+            }
             boolean progressed = left.size() < open.size();
             RequestException obstacle = round.obstacle();
             for (Map.Entry<Change, Write> lacking : round.lackingBytes(COPIES_PER_ROUND)) {

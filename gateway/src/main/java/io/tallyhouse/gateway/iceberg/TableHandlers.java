@@ -2,14 +2,15 @@ package io.tallyhouse.gateway.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.tallyhouse.catalog.home.Names;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.StorageAccess;
+import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.IcebergService;
@@ -23,17 +24,18 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.iceberg.util.JsonUtil;
 
 /** Creates, loads and commits to tables. */
 record TableHandlers(Backend backend, IcebergService iceberg) {
     /** A client that gets 304 keeps its old credentials, so a tag lasts only this fraction of their life. */
     private static final int TAGS_PER_HOLD = 25;
+
+    private static final String METADATA_LOCATION = "metadata-location";
+    private static final byte[] METADATA_FIELD = "\"metadata\":".getBytes(UTF_8);
 
     Response create(Request request) {
         ObjectNode body = request.json();
@@ -66,11 +68,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         TableId table = commit.createsTable() ? completeStaged(request, commit, meant) : change(request, commit, meant);
         Listing listing = iceberg.loader().afterChange(table);
-        return Response.streamed(json -> {
-            json.writeStartObject();
-            writeTable(json, listing, true);
-            json.writeEndObject();
-        });
+        return reply(listing, Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
 
     private TableId change(Request request, CommitRequest commit, Optional<TableId> meant) {
@@ -111,22 +109,18 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private Response withAccess(Tenant tenant, Listing listing, boolean named, Instant heldAfter) {
         StorageAccess.Grant grant =
                 backend.storage().readWrite(tenant, listing.table(), heldAfter.plus(holdDuration()));
-        return Response.streamed(json -> {
-            json.writeStartObject();
-            writeTable(json, listing, named);
-            JsonUtil.writeStringMap("config", grant.config(), json);
-            json.writeFieldName("storage-credentials");
-            json.writeTree(grant.storageCredentials());
-            json.writeEndObject();
-        });
+        ObjectNode fields = Json.object().putPOJO("config", grant.config());
+        fields.set("storage-credentials", grant.storageCredentials());
+        return reply(listing, named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields);
     }
 
-    private static void writeTable(JsonGenerator json, Listing listing, boolean named) throws IOException {
-        if (named) {
-            json.writeStringField("metadata-location", listing.metadataLocation());
-        }
-        json.writeFieldName("metadata");
-        listing.writeMetadata(json);
+    /** The metadata may be megabytes, so it is spliced into the other fields' object with one copy. */
+    private Response reply(Listing listing, ObjectNode otherFields) {
+        byte[] others = Json.write(json -> json.writeTree(otherFields));
+        byte[] end = {'}'};
+        others[others.length - 1] = ',';
+        return Response.json(
+                Bytes.concat(others, METADATA_FIELD, iceberg.loader().metadataJson(listing), end));
     }
 
     private Duration holdDuration() {

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.commit;
 
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.render.ManifestLists;
@@ -79,12 +80,12 @@ public final class TableCommitter {
             throw Failure.CONFLICT.because("Requirement failed: table already exists");
         }
         try (ImportMemory.Share share = memory.new Share()) {
-            Translation.Result result =
-                    new Translation(listings.of(table.id(), now), request, store, layouts, lists).run(share);
+            Listing head = listings.of(table.id(), now);
+            Translation.Result result = new Translation(head, request, store, layouts, lists).run(share);
             Commit commit = result.commit();
             if (commit.getSnapshotsCount() > 0 || commit.hasDefinitionChange() || commit.getRaiseFloorTo() > 0) {
                 holdForCleanUp(table.id(), result.expired());
-                catalog.commits().commit(table, commit);
+                lists.commitAndRender(table, head, commit);
             }
         }
     }

@@ -4,10 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -15,7 +18,6 @@ import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.StoreInputFile;
-import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.StoredObject;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -96,6 +98,20 @@ public final class ManifestLists {
         return of(table, now.getDefinition(), snapshotId);
     }
 
+    /**
+     * Lands an engine's commit on this head. The engine reads the new list at once, so a small append is rendered first,
+     * from the commit itself, and one log entry records both.
+     */
+    public void commitAndRender(TableRef table, Listing head, Commit commit) {
+        Optional<DraftList> draft = PendingAppend.of(commit).flatMap(append -> renderAhead(head, append));
+        Commit.Builder withList = commit.toBuilder();
+        draft.map(DraftList::note).ifPresent(withList::addRenderings);
+        // If an earlier copy of the request landed, the snapshot has that copy's list.
+        if (catalog.commits().commit(table, withList.build()).getKnownKeysCount() == 0) {
+            draft.ifPresent(landed -> remember(table.id(), landed.list()));
+        }
+    }
+
     /** Empty if the snapshot can get no new hold. */
     public Optional<TableDescription> tryHold(TableId table, long snapshotId) {
         try {
@@ -164,13 +180,31 @@ public final class ManifestLists {
     }
 
     private ManifestList render(TableId table, TableLayout layout, Snapshot snapshot, Optional<ManifestList> base) {
-        try (Changes changes = new Changes(catalog.tables(), table, largeRenderings)) {
-            SnapshotRenderer renderer = new SnapshotRenderer(renderings, table, layout, snapshot, changes);
-            StoreOutputFile list = renderings.newFile(table, "list-" + snapshot.getId(), ".avro");
-            StoredObject winner = renderer.render(base, list);
-            return winner.equals(list.object())
-                    ? new ManifestList(snapshot.getId(), winner, renderer.manifests())
-                    : read(snapshot.getId(), winner);
+        DraftList draft;
+        try (StoredChanges changes = new StoredChanges(catalog.tables(), table, largeRenderings)) {
+            draft = new SnapshotRenderer(renderings, table, layout, snapshot, changes).render(base);
+        }
+        // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
+        long files = draft.list().manifests().stream().mapToLong(Run::liveFiles).sum();
+        if (files != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
+            throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
+        }
+        StoredObject winner = renderings.record(table, draft.note());
+        return winner.equals(draft.list().object()) ? draft.list() : read(snapshot.getId(), winner);
+    }
+
+    /** A commit does not need its rendering, which a load can make later. */
+    private Optional<DraftList> renderAhead(Listing head, PendingAppend append) {
+        TableId table = head.table();
+        Optional<ListedSnapshot> parent = head.snapshot(append.snapshotId() - 1);
+        Snapshot snapshot = append.snapshot(parent.map(ListedSnapshot::shownId).orElse(0L));
+        try {
+            return Optional.of(
+                    new SnapshotRenderer(renderings, table, layouts.of(table, head.definition()), snapshot, append)
+                            .render(parent.map(base -> of(table, head.definition(), base.id()))));
+        } catch (RequestException failure) {
+            LOG.warn("Snapshot {} of table {} was not rendered with its commit", snapshot.getId(), table, failure);
+            return Optional.empty();
         }
     }
 

@@ -2,8 +2,6 @@ package io.tallyhouse.iceberg.render;
 
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.store.StoreOutputFile;
-import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.iceberg.ContentFile;
@@ -16,6 +14,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.io.OutputFile;
 
 /** A manifest that is being written for one snapshot. */
 final class OpenManifest<F extends ContentFile<F>> {
@@ -23,20 +22,17 @@ final class OpenManifest<F extends ContentFile<F>> {
 
     private final Class<F> fileType;
     private final ManifestWriter<F> writer;
-    private final StoreOutputFile output;
     private int files;
 
-    private OpenManifest(Class<F> fileType, ManifestWriter<F> writer, StoreOutputFile output) {
+    private OpenManifest(Class<F> fileType, ManifestWriter<F> writer) {
         this.fileType = fileType;
         this.writer = writer;
-        this.output = output;
     }
 
-    static OpenManifest<?> of(ManifestContent content, PartitionSpec spec, StoreOutputFile output, long shownId) {
+    static OpenManifest<?> of(ManifestContent content, PartitionSpec spec, OutputFile output, long shownId) {
         return content == ManifestContent.DATA
-                ? new OpenManifest<>(DataFile.class, ManifestFiles.write(2, spec, output, shownId), output)
-                : new OpenManifest<>(
-                        DeleteFile.class, ManifestFiles.writeDeleteManifest(2, spec, output, shownId), output);
+                ? new OpenManifest<>(DataFile.class, ManifestFiles.write(2, spec, output, shownId))
+                : new OpenManifest<>(DeleteFile.class, ManifestFiles.writeDeleteManifest(2, spec, output, shownId));
     }
 
     void added(ContentFile<?> file, FileEntry entry) {
@@ -68,11 +64,6 @@ final class OpenManifest<F extends ContentFile<F>> {
             throw new UncheckedIOException(problem);
         }
         return CoreInternals.committed(writer.toManifestFile(), snapshotId);
-    }
-
-    /** Call after {@link #finish}. */
-    StoredObject object() {
-        return output.object();
     }
 
     private F counted(ContentFile<?> file) {

@@ -35,7 +35,7 @@ public record Renderings(Catalog catalog, ObjectStore store) {
                     StoreOutputFile file =
                             newFile(table, "file", "-" + promisedPath.substring(RenderedObjects.DIRECTORY.length()));
                     writer.accept(file);
-                    return record(table, snapshotId, promisedPath, file.object(), List.of(), List.of());
+                    return record(table, draft(snapshotId, promisedPath, file.object(), List.of(), List.of()));
                 });
     }
 
@@ -45,14 +45,13 @@ public record Renderings(Catalog catalog, ObjectStore store) {
     }
 
     /** Returns the file of whichever rendering was recorded first. */
-    StoredObject record(
-            TableId table,
-            long snapshotId,
-            String name,
-            StoredObject file,
-            List<StoredObject> parts,
-            List<String> reusedPaths) {
-        RenderingDraft draft = RenderingDraft.newBuilder()
+    StoredObject record(TableId table, RenderingDraft draft) {
+        return object(table, catalog.commits().recordRendering(table, draft));
+    }
+
+    static RenderingDraft draft(
+            long snapshotId, String name, StoredObject file, List<StoredObject> parts, List<String> reusedPaths) {
+        return RenderingDraft.newBuilder()
                 .setRendering(Rendering.newBuilder()
                         .setSnapshotId(snapshotId)
                         .setName(name)
@@ -66,7 +65,6 @@ public record Renderings(Catalog catalog, ObjectStore store) {
                 .addAllNewObjects(Lists.transform(parts, Renderings::metadataObject))
                 .addAllReusedPaths(reusedPaths)
                 .build();
-        return object(table, catalog.commits().recordRendering(table, draft));
     }
 
     public static MetadataObject metadataObject(StoredObject object) {

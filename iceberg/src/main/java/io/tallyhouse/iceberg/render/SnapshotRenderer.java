@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg.render;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntries;
@@ -12,7 +11,6 @@ import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
-import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.TableFileIO;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,6 +29,7 @@ import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
 
 /**
  * Renders one snapshot from an earlier one's manifests and the changes since.
@@ -51,7 +50,7 @@ final class SnapshotRenderer {
     private final Changes changes;
 
     private final List<ManifestFile> manifests = new ArrayList<>();
-    private final List<StoredObject> written = new ArrayList<>();
+    private final Uploads uploads = new Uploads();
     private final List<String> reusedPaths = new ArrayList<>();
     private final Map<Shelf, OpenManifest<?>> open = new HashMap<>();
     private int removals;
@@ -64,8 +63,8 @@ final class SnapshotRenderer {
         this.changes = changes;
     }
 
-    /** Returns the list's object, which is another node's if that one was first. */
-    StoredObject render(Optional<ManifestList> base, StoreOutputFile list) {
+    /** The files, all stored, and the note that makes them the snapshot's once the catalog has it. */
+    DraftList render(Optional<ManifestList> base) {
         boolean continues = !snapshot.getView().getReplacesTable();
         long baseId = continues && base.isPresent() && carryOver(base.get())
                 ? base.get().snapshotId()
@@ -79,15 +78,14 @@ final class SnapshotRenderer {
                     entry -> openFor(entry).deleted(FileEntries.toContentFile(table, layout, entry), entry));
             finishOpen();
         }
-        requireWhole();
+        // Newest first, as Iceberg's writers order them.
+        List<ManifestFile> listed = List.copyOf(manifests.reversed());
+        StoreOutputFile list = renderings.newFile(table, "list-" + snapshot.getId(), ".avro");
         CoreInternals.writeList(
-                list, SnapshotIds.shown(snapshot), SnapshotIds.shownParent(snapshot), snapshot.getId(), manifests());
-        return renderings.record(table, snapshot.getId(), ManifestLists.NAME, list.object(), written, reusedPaths);
-    }
-
-    /** Newest first, as Iceberg's writers order them. */
-    List<ManifestFile> manifests() {
-        return List.copyOf(manifests.reversed());
+                list, SnapshotIds.shown(snapshot), SnapshotIds.shownParent(snapshot), snapshot.getId(), listed);
+        return new DraftList(
+                new ManifestList(snapshot.getId(), list.object(), listed),
+                Renderings.draft(snapshot.getId(), ManifestLists.NAME, list.object(), uploads.await(), reusedPaths));
     }
 
     private boolean carryOver(ManifestList base) {
@@ -169,14 +167,6 @@ final class SnapshotRenderer {
         finishOpen();
     }
 
-    /** The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count. */
-    private void requireWhole() {
-        long files = manifests.stream().mapToLong(Run::liveFiles).sum();
-        if (files != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
-            throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
-        }
-    }
-
     private boolean removesFiles() {
         return snapshot.getRemoved().getDataFiles() + snapshot.getRemoved().getDeleteFiles() > 0;
     }
@@ -195,7 +185,7 @@ final class SnapshotRenderer {
     }
 
     private OpenManifest<?> start(Shelf shelf, Position start) {
-        StoreOutputFile file = renderings.newFile(table, Run.namePrefix(start), ".avro");
+        OutputFile file = uploads.inBackground(renderings.newFile(table, Run.namePrefix(start), ".avro"));
         return OpenManifest.of(shelf.content(), layout.spec(shelf.specId()), file, SnapshotIds.shown(snapshot));
     }
 
@@ -206,6 +196,5 @@ final class SnapshotRenderer {
 
     private void finish(OpenManifest<?> manifest) {
         manifests.add(manifest.finish(snapshot.getId()));
-        written.add(manifest.object());
     }
 }
