@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.ClusterSecret;
@@ -12,6 +13,7 @@ import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UploadReceiptsTest extends GatewayTestBase {
@@ -141,6 +143,19 @@ class UploadReceiptsTest extends GatewayTestBase {
         send("first", a.replace("count':5", "count':6"), "").refused(400, "key");
         send("third", table.file("c", ""), ",'summary':{'upload-receipt':'1'}").ok();
         send("third", table.file("c", ""), ",'summary':{'upload-receipt':'2'}").refused(400, "key");
+    }
+
+    @Test
+    void aLargeCommitIsToldFromOneThatDiffersOnlyInItsFirstFile() {
+        List<String> names = IntStream.range(0, 400).mapToObj(Integer::toString).toList();
+        String with = names.stream()
+                .map(name -> file(name, receipts.issue(upload(name))))
+                .collect(joining(","));
+        String without = names.stream().map(name -> table.file(name, "")).collect(joining(","));
+
+        assertThat(send("key", with, "").snapshotId()).isEqualTo(1);
+        assertThat(send("key", without, "").snapshotId()).isEqualTo(1);
+        send("key", without.replaceFirst("count':5", "count':6"), "").refused(400, "key");
     }
 
     private StoredObject upload(String name) {

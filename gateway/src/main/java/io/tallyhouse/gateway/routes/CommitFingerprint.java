@@ -1,7 +1,8 @@
 package io.tallyhouse.gateway.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.util.Map;
@@ -11,41 +12,59 @@ import java.util.Map;
  * in a crash is resending all the same, and a refusal would tell it that its commit had not landed.
  */
 final class CommitFingerprint {
+    /** Hashing in bulk is several times faster than value by value. Past this length, the text's hash stands for it. */
+    private static final int FOLD_CHARS = 16 << 10;
+
+    private final StringBuilder text = new StringBuilder(1536);
+
     private CommitFingerprint() {}
 
     static long of(Fields body) {
-        Hasher hasher = Hashing.murmur3_128().newHasher();
-        putFields(hasher, body.object(), false);
-        return hasher.hash().asLong();
+        CommitFingerprint fingerprint = new CommitFingerprint();
+        fingerprint.add(body.object(), false);
+        return fingerprint.fold();
     }
 
-    private static void putFields(Hasher hasher, JsonNode object, boolean isFile) {
-        hasher.putChar('{');
+    private void add(JsonNode value, boolean isFile) {
+        if (value.isTextual()) {
+            addText(value.textValue());
+        } else if (value.isInt() || value.isLong()) {
+            text.append(value.longValue()).append(',');
+        } else if (value.isArray()) {
+            text.append('[');
+            for (JsonNode item : value) {
+                add(item, isFile);
+            }
+            text.append(']');
+        } else if (value.isObject()) {
+            addFields(value, isFile);
+        } else {
+            text.append(value.asText()).append(',');
+        }
+        if (text.length() > FOLD_CHARS) {
+            fold();
+        }
+    }
+
+    private void addFields(JsonNode object, boolean isFile) {
+        text.append('{');
         for (Map.Entry<String, JsonNode> field : object.properties()) {
-            String name = field.getKey();
-            if (!(isFile && name.equals(UploadReceipts.FIELD))) {
-                putText(hasher, ':', name);
-                put(hasher, field.getValue(), name.equals("add-files"));
+            if (!(isFile && field.getKey().equals(UploadReceipts.FIELD))) {
+                addText(field.getKey());
+                add(field.getValue(), field.getKey().equals("add-files"));
             }
         }
-        hasher.putChar('}');
+        text.append('}');
     }
 
-    private static void put(Hasher hasher, JsonNode value, boolean inFiles) {
-        if (value.isObject()) {
-            putFields(hasher, value, inFiles);
-        } else if (value.isArray()) {
-            hasher.putChar('[');
-            value.forEach(item -> put(hasher, item, inFiles));
-            hasher.putChar(']');
-        } else if (value.isInt() || value.isLong()) {
-            hasher.putChar('0').putLong(value.longValue());
-        } else {
-            putText(hasher, value.isTextual() ? '"' : '=', value.asText());
-        }
+    private void addText(String value) {
+        text.append(value.length()).append('"').append(value);
     }
 
-    private static void putText(Hasher hasher, char kind, String text) {
-        hasher.putChar(kind).putInt(text.length()).putUnencodedChars(text);
+    private long fold() {
+        long hash = Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
+        text.setLength(0);
+        text.append(hash).append('#');
+        return hash;
     }
 }
