@@ -404,6 +404,44 @@ paths:
           headers: {Tallyhouse-Leader: {$ref: '#/components/headers/Tallyhouse-Leader'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/events:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [tables]
+      summary: Add events, all or none
+      description: JSON Lines, a JSON array or CSV, gzipped or not. New fields become columns. See ingest.md.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
+        - {name: create, in: query, description: Make the table if it is missing, schema: {type: boolean}}
+        - {name: partition-by, in: query, description: "The field whose day partitions a new table, or none", schema: {type: string}}
+        - {name: format, in: query, description: Overrides the Content-Type, schema: {type: string, enum: [auto, json, csv]}}
+        - {name: charset, in: query, description: Of text with no byte order mark, schema: {type: string, default: UTF-8}}
+        - {name: delimiter, in: query, description: Of CSV, schema: {type: string, enum: [comma, semicolon, tab, pipe]}}
+        - {name: decimal-mark, in: query, description: Of numbers in CSV, schema: {type: string, enum: [point, comma]}}
+        - {name: timezone, in: query, description: Of times that name none, schema: {type: string}}
+        - {name: epoch-unit, in: query, description: Of times that are numbers, schema: {type: string, enum: [s, ms, us]}}
+        - {name: ignore, in: query, description: "Fields to leave out, with commas between", schema: {type: string}}
+      requestBody:
+        content:
+          application/x-ndjson: {schema: {type: string}}
+          application/json: {schema: {description: An event or an array of them}}
+          text/csv: {schema: {type: string}}
+      responses:
+        '200':
+          description: Committed
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot-id, rows]
+                properties:
+                  snapshot-id: {type: integer, format: int64}
+                  rows: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/head:
     parameters:
       - $ref: '#/components/parameters/prefix'

@@ -10,13 +10,22 @@
   </parent>
 
   <artifactId>tallyhouse-worker</artifactId>
-  <description>Collection, compaction and the audit</description>
+  <description>Ingest, collection, compaction and the audit</description>
 
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
     </dependency>
     <dependency>
       <groupId>org.roaringbitmap</groupId>

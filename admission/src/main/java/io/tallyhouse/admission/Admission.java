@@ -32,6 +32,10 @@ public final class Admission {
         return ScopedValue.where(FairGroups.TENANT, tenant).call(work::get);
     }
 
+    public static void runOnBehalfOf(int tenant, Runnable work) {
+        ScopedValue.where(FairGroups.TENANT, tenant).run(work);
+    }
+
     public Accounts accounts() {
         return accounts;
     }

@@ -9,7 +9,14 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Run a benchmark, on a cluster of its own or on a given one.",
-        subcommands = {CommitBench.class, SteadyBench.class, CleanupBench.class, LoadBench.class, IcebergBench.class},
+        subcommands = {
+            CommitBench.class,
+            SteadyBench.class,
+            CleanupBench.class,
+            IngestBench.class,
+            LoadBench.class,
+            IcebergBench.class
+        },
         footerHeading = "%nExample:%n",
         footer = "  tallyhouse bench commit --json commit.json")
 public final class BenchCommand implements Subcommand {

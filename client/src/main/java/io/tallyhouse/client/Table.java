@@ -154,6 +154,11 @@ public final class Table {
         return snapshotId(rest.send("POST", route.to("restore"), body, Resend.WITH_KEY));
     }
 
+    /** Posts events to this table, and never to a later one of its name. */
+    public Events events() {
+        return new Events(rest, route);
+    }
+
     public Tags tags() {
         return new Tags(rest, route.to("tags"));
     }

@@ -82,6 +82,11 @@ public final class Tenant {
         return new Table(this, tableRest, table, Layout.of(head));
     }
 
+    /** Posts events to whichever table has this name. With the option {@code create}, the first post makes it. */
+    public Events events(TableIdentifier table) {
+        return new Events(rest, route(table));
+    }
+
     public Stream<TableIdentifier> tables(Namespace namespace) {
         return rest.items(route(namespace).to("tables"), "identifiers")
                 .map(json -> Json.as(TableIdentifier.class, json));

@@ -8,6 +8,7 @@ import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
+import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
@@ -27,6 +28,7 @@ class EveryRouteTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
             (backend, store) -> List.of(
+                    new EventRoutes(backend, new NoEvents(backend)),
                     new AuditRoutes(_ -> Map.of()),
                     new IcebergRoutes(backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS))));
     private final TestTenant victim = gateway.tenant("victim");

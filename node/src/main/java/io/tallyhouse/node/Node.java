@@ -21,6 +21,7 @@ import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
+import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
@@ -37,6 +38,7 @@ import io.tallyhouse.transport.NettyTransport;
 import io.tallyhouse.transport.Transport;
 import io.tallyhouse.worker.Maintenance;
 import io.tallyhouse.worker.audit.Audit;
+import io.tallyhouse.worker.ingest.Ingest;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -136,6 +138,7 @@ final class Node implements AutoCloseable {
                 settings,
                 clock,
                 metrics));
+        Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
         Backend backend = new Backend(
                 catalog,
                 home,
@@ -147,7 +150,10 @@ final class Node implements AutoCloseable {
                 backend,
                 new NodeView(cluster, groups, store::isCaughtUp, cluster::status, metrics::scrape),
                 new Gateway.Secrets(config.secret(), config.adminToken()),
-                List.of(new IcebergRoutes(backend, iceberg), new AuditRoutes(new Audit(catalog, objects, clock)::page)),
+                List.of(
+                        new IcebergRoutes(backend, iceberg),
+                        new EventRoutes(backend, ingest),
+                        new AuditRoutes(new Audit(catalog, objects, clock)::page)),
                 settings,
                 metrics));
     }

@@ -97,7 +97,11 @@ public final class Rest {
     }
 
     public JsonNode send(String method, Route route, @Nullable Object body, Resend resend, UUID key) {
-        byte[] json = body == null ? NO_BODY : Json.write(body);
+        byte[] json = switch (body) {
+            case null -> NO_BODY;
+            case byte[] encoded -> encoded;
+            default -> Json.write(body);
+        };
         Token token = tokens.get();
         try {
             return send(method, route, json, resend, key, token);

@@ -10,7 +10,6 @@ import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.DefinitionView;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableLayout;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,8 +33,6 @@ import org.apache.iceberg.types.Type;
 
 /** A commit's changes to schemas, specs, sort orders and properties, made by Iceberg's builder and then checked. */
 final class DefinitionEdit {
-    /** Older schemas are listed only while a listed snapshot uses them. */
-    private static final int LISTED_SCHEMAS = 20;
 
     private final Listing listing;
     private final CommitRequest request;
@@ -93,8 +90,6 @@ final class DefinitionEdit {
         Set<Integer> schemaIds = new TreeSet<>(definition.getSchemaIdsList());
         schemaIds.addAll(
                 Sets.difference(next.schemasById().keySet(), listing.schemas().keySet()));
-        List<Integer> newest =
-                List.copyOf(schemaIds).reversed().stream().limit(LISTED_SCHEMAS).toList();
         Set<Integer> specIds =
                 Sets.union(listing.specs().keySet(), next.specsById().keySet());
         definition
@@ -104,7 +99,7 @@ final class DefinitionEdit {
                 .setLastColumnId(Math.max(base.lastColumnId(), next.lastColumnId()))
                 .setLastPartitionId(Math.max(base.lastAssignedPartitionId(), next.lastAssignedPartitionId()))
                 .clearSchemaIds()
-                .addAllSchemaIds(new TreeSet<>(Sets.union(Set.copyOf(newest), Set.of(next.currentSchemaId()))))
+                .addAllSchemaIds(Definitions.listedSchemas(schemaIds, next.currentSchemaId()))
                 .clearSpecIds()
                 .addAllSpecIds(new TreeSet<>(specIds))
                 .clearSortOrderIds()

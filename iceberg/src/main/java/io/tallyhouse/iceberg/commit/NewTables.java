@@ -14,7 +14,6 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.SortOrderParser;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Turns a request to create a table into its first definition. */
@@ -26,9 +25,7 @@ public final class NewTables {
             if (request.hasNonNull("location")) {
                 Unsupported.refuseLocation(table, JsonUtil.getString("location", request));
             }
-            Map<String, String> properties = new HashMap<>();
-            // We merge manifests ourselves and discard the engine's, so it would merge the same ones at every commit.
-            properties.put(TableProperties.MANIFEST_MERGE_ENABLED, "false");
+            Map<String, String> properties = new HashMap<>(Definitions.DEFAULT_PROPERTIES);
             if (request.hasNonNull("properties")) {
                 properties.putAll(JsonUtil.getStringMap("properties", request));
             }

@@ -5,13 +5,13 @@ import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
-import io.tallyhouse.iceberg.metadata.MetadataLog;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.store.ObjectStore;
 import java.util.Collections;
@@ -75,7 +75,7 @@ final class Translation {
             // A staged table's history starts when it gets its name.
             next.getViewBuilder()
                     .clearEarlier()
-                    .addAllEarlier(request.createsTable() ? List.of() : MetadataLog.through(present));
+                    .addAllEarlier(request.createsTable() ? List.of() : Definitions.versionsThrough(present));
             commit.setDefinitionChange(change);
         }
 

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.metadata;
 
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.EarlierDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,19 +17,9 @@ public final class MetadataLog {
 
     private MetadataLog() {}
 
-    /** What the successor of this definition must remember. */
-    public static List<EarlierDefinition> through(Definition definition) {
-        List<EarlierDefinition> all = new ArrayList<>(definition.getView().getEarlierList());
-        all.add(EarlierDefinition.newBuilder()
-                .setVersion(definition.getVersion())
-                .setCreatedAtMs(definition.getCreatedAtMs())
-                .build());
-        return all.subList(Math.max(0, all.size() - MAX_ENTRIES), all.size());
-    }
-
     /** Undoes commits one by one. What one commit made shares its time. */
     static List<Entry> of(Listing listing) {
-        List<EarlierDefinition> definitions = through(listing.definition());
+        List<EarlierDefinition> definitions = Definitions.versionsThrough(listing.definition());
         List<ListedSnapshot> line = listing.line();
         long floor = listing.version().floor();
         int limit = limit(listing.definition());

@@ -1,15 +1,28 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.common.collect.Ordering;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.TableProperties;
 
 /** Turns Iceberg's schemas, specs and sort orders into the catalog's rows. */
 public final class Definitions {
+    /** We merge manifests ourselves and discard an engine's, so it would merge the same ones at every commit. */
+    public static final Map<String, String> DEFAULT_PROPERTIES =
+            Map.of(TableProperties.MANIFEST_MERGE_ENABLED, "false");
+
+    /** Older schemas are listed only while a listed snapshot uses them. */
+    private static final int LISTED_SCHEMAS = 20;
+
     /** Iceberg numbers partition fields from 1000. */
     private static final int BEFORE_FIRST_PARTITION_FIELD = 999;
 
@@ -35,6 +48,24 @@ public final class Definitions {
                 .addAddedParts(part(spec))
                 .addAddedParts(part(order))
                 .build();
+    }
+
+    /** The current schema and the newest few. The very newest must be there, since the next is numbered after it. */
+    public static Set<Integer> listedSchemas(Iterable<Integer> ids, int currentId) {
+        Set<Integer> listed = new TreeSet<>(Ordering.<Integer>natural().greatestOf(ids, LISTED_SCHEMAS));
+        listed.add(currentId);
+        return listed;
+    }
+
+    /** What the successor of this definition must remember, for Iceberg's metadata log. */
+    public static List<EarlierDefinition> versionsThrough(Definition definition) {
+        List<EarlierDefinition> all = new ArrayList<>(definition.getView().getEarlierList());
+        all.add(EarlierDefinition.newBuilder()
+                .setVersion(definition.getVersion())
+                .setCreatedAtMs(definition.getCreatedAtMs())
+                .build());
+        return all.subList(
+                Math.max(0, all.size() - TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT), all.size());
     }
 
     public static DefinitionPart part(Schema schema) {

@@ -13,6 +13,7 @@ import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.s3.S3Settings;
 import io.tallyhouse.worker.WorkerSettings;
+import io.tallyhouse.worker.ingest.IngestSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,7 @@ public final class KnownSettings {
                     HomeSettings.ALL,
                     GatewaySettings.ALL,
                     IcebergSettings.ALL,
+                    IngestSettings.ALL,
                     WorkerSettings.ALL)
             .flatMap(List::stream)
             .distinct()

@@ -13,9 +13,7 @@ import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import io.tallyhouse.worker.parquet.RowWriter;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFiles;
@@ -24,9 +22,7 @@ import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.io.FileAppender;
@@ -51,11 +47,8 @@ final class NewFile {
 
     /** For rows of the table's columns, or of some of them. */
     static NewFile of(Job job, PartitionId partition, Schema schema) {
-        Map<String, String> properties = new HashMap<>(job.layout().definition().getPropertiesMap());
-        // Iceberg would otherwise choose 100 columns of its own, and not those that the catalog keeps.
-        properties.putIfAbsent(
-                TableProperties.DEFAULT_WRITE_METRICS_MODE, TableProperties.DEFAULT_WRITE_METRICS_MODE_DEFAULT);
-        return new NewFile(job, partition, schema, MetricsConfig.from(properties, schema, SortOrder.unsorted()));
+        return new NewFile(
+                job, partition, schema, RowWriter.statistics(job.layout().definition(), schema));
     }
 
     static FileEntry positionDeletes(Job job, FileEntry data, RoaringBitmap positions) {

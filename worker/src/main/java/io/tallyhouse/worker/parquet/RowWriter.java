@@ -1,11 +1,14 @@
 package io.tallyhouse.worker.parquet;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.parquet.InternalWriter;
@@ -37,6 +40,15 @@ public final class RowWriter {
         } catch (IOException problem) {
             throw unavailable(problem);
         }
+    }
+
+    /** The statistics that the table's properties ask for. */
+    public static MetricsConfig statistics(Definition definition, Schema schema) {
+        Map<String, String> properties = new HashMap<>(definition.getPropertiesMap());
+        // Iceberg would otherwise choose 100 columns of its own, and not those that the catalog keeps.
+        properties.putIfAbsent(
+                TableProperties.DEFAULT_WRITE_METRICS_MODE, TableProperties.DEFAULT_WRITE_METRICS_MODE_DEFAULT);
+        return MetricsConfig.from(properties, schema, SortOrder.unsorted());
     }
 
     public void add(StructLike row) {

@@ -1,0 +1,172 @@
+package io.tallyhouse.tests.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.RawHttp;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.util.UUIDUtil;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class IngestCommandIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1).with("ingest.batch-ms", 10);
+
+    private static final TableIdentifier NAME = TableIdentifier.of(Events.NAMESPACE, "t");
+
+    @TempDir
+    Path files;
+
+    private Tenant tenant;
+
+    @BeforeEach
+    void signIn() throws IOException {
+        TenantCredentials credentials = CLUSTER.newTenant();
+        tenant = CLUSTER.client().tenant(credentials);
+        Files.write(files.resolve("tenant.json"), Json.write(credentials));
+    }
+
+    @Test
+    void aFileThatFailsHalfwayNamesItsLineAndCanBeContinued() throws IOException {
+        String csv =
+                "id;at;note\r\n1;2027-01-05T12:00:00Z;\"a\r\nb\"\r\n\r\n2;2027-01-06T12:00:00Z;\"\"\r\n%s;2027-01-06T12:00:00Z;\r\n";
+        Path file = Files.writeString(files.resolve("events.csv"), csv.formatted("x"));
+        ingest(file, "--part-chars=1").failsWith(1, "create=true");
+        Run failed = ingest(file, "--part-chars=1 --create");
+        failed.failsWith(1, "line 6, field 'id'");
+        assertThat(failed.err()).contains("2 events in", "--skip 2");
+
+        Files.writeString(file, csv.formatted("3"));
+        String goOn = "--skip=2 --key=" + UUIDUtil.generateUuidV7();
+        assertThat(ingest(file, goOn).lines())
+                .isEqualTo(ingest(file, goOn).lines())
+                .containsExactly("{\"rows\":1,\"snapshot-id\":3}");
+        assertThat(rows())
+                .containsExactlyInAnyOrder(
+                        "Record(1, 2027-01-05T12:00Z, a\r\nb)",
+                        "Record(2, 2027-01-06T12:00Z, )",
+                        "Record(3, 2027-01-06T12:00Z, null)");
+    }
+
+    @Test
+    void parquetKeepsItsTypesAndValues() throws IOException {
+        assertThat(ingest(parquet("a", 1_799_150_400_000_001_000L), "--create")
+                        .json()
+                        .get("rows")
+                        .asInt())
+                .isOne();
+        assertThat(tenant.table(NAME).schema().columns())
+                .map(column -> column.type().toString())
+                .containsExactly("timestamptz", "decimal(9, 2)", "long", "float", "list<string>");
+        assertThat(rows()).containsExactly("Record(2027-01-05T12:00:00.000001Z, 9.90, 4294967295, 0.1, [é, null])");
+        ingest(parquet("b", 1), "--create").failsWith(1, "finer than a microsecond");
+    }
+
+    @Test
+    void aResendThroughAHandleFindsItsAnswerAfterARename() {
+        tenant.events(NAME).with("create", "true").post("at\n2027-01-05");
+        Table table = tenant.table(NAME);
+        byte[] events = "at\n2027-01-06".getBytes(UTF_8);
+        UUID key = UUIDUtil.generateUuidV7();
+        Receipt first = table.events().post(events, key);
+        tenant.renameTable(NAME, TableIdentifier.of(Events.NAMESPACE, "renamed"));
+
+        assertThat(table.events().post(events, key)).isEqualTo(first);
+        assertThatThrownBy(() -> table.events().post("at\n2027-01-07"))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.NO_SUCH_TABLE));
+    }
+
+    @Test
+    void aFirstPostThatIsRefusedLeavesNoTable() throws Exception {
+        URI route = CLUSTER.nodes()
+                .getFirst()
+                .url()
+                .resolve("/v1/%s/namespaces/%s/tables/t/events?create=true".formatted(tenant.name(), Events.NAMESPACE));
+        assertThat(RawHttp.send("POST", route, tenant.token(), "{\"at\":\"2027-01-05\"}\n{")
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(tenant.tables(Events.NAMESPACE)).isEmpty();
+        assertThat(RawHttp.send("POST", route, tenant.token(), "{\"at\":\"2027-01-05\"}")
+                        .body())
+                .isEqualTo("{\"snapshot-id\":1,\"rows\":1}");
+    }
+
+    @Test
+    void theBenchmarkFindsWhatItPosted() {
+        Run run = Run.of(
+                "bench ingest --rate 200 --events-per-post 10 --tables 4 --seconds 2 --warm-up-seconds 1 --dir",
+                CLUSTER.directory());
+        assertThat(run.lines()).anyMatch(line -> line.contains("each table holds what was acknowledged"));
+    }
+
+    private Path parquet(String name, long nanos) throws IOException {
+        MessageType type = MessageTypeParser.parseMessageType("""
+                message m {
+                  required int64 at (TIMESTAMP(NANOS,true));
+                  optional int32 price (DECIMAL(9,2));
+                  optional int32 count (INTEGER(32,false));
+                  optional float share;
+                  optional group tags (LIST) { repeated group list { optional binary element (STRING); } }
+                }""");
+        Group row = new SimpleGroup(type)
+                .append("at", nanos)
+                .append("price", 990)
+                .append("count", -1)
+                .append("share", 0.1f);
+        Group tags = row.addGroup("tags");
+        tags.addGroup("list").append("element", "é");
+        tags.addGroup("list");
+        Path file = files.resolve(name);
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(type)
+                .build()) {
+            writer.write(row);
+        }
+        return file;
+    }
+
+    private Run ingest(Path file, String options) {
+        return Run.of(
+                "ingest %s %s".formatted(NAME, options),
+                file,
+                "--dir",
+                CLUSTER.directory(),
+                "--credentials",
+                files.resolve("tenant.json"));
+    }
+
+    private List<String> rows() {
+        try (Pin pin = tenant.table(NAME).pin()) {
+            return Streams.stream(pin.rows()).map(Object::toString).toList();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.tallyhouse.worker.ingest;
+
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.TableFileIO;
+import io.tallyhouse.worker.ingest.rows.Columns;
+import io.tallyhouse.worker.ingest.rows.Rows;
+import io.tallyhouse.worker.parquet.RowWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.io.FileAppender;
+
+/**
+ * Posts that have been written as Parquet together, and the commit that would make them visible.
+ *
+ * @param rows of each post that is in the files
+ * @param refusals of each post that cannot be
+ */
+record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestException> refusals) {
+    private static final int FULL_PARTITIONS = 100;
+
+    /** Takes posts in order until it is full. Of two with one key, the second waits for the next batch. */
+    static Batch write(
+            ObjectStore store,
+            TableId table,
+            TableLayout layout,
+            Columns present,
+            List<Waiting> posts,
+            Encoders.Allowance memory) {
+        Map<Waiting, Long> counts = new LinkedHashMap<>();
+        Map<Waiting, RequestException> refusals = new LinkedHashMap<>();
+        Map<List<?>, List<StructLike>> partitions = new LinkedHashMap<>();
+        Set<String> keys = new HashSet<>();
+        Columns columns = present;
+        for (Waiting post : posts) {
+            if (memory.isSpent() || partitions.size() >= FULL_PARTITIONS) {
+                break;
+            }
+            if (!keys.add(post.key.getKey())) {
+                continue;
+            }
+            try {
+                memory.beginPost();
+                Rows rows = Rows.read(post.post, columns, layout.defaultSpec(), Optional.empty(), memory::use);
+                columns = rows.columns();
+                counts.put(post, rows.count());
+                rows.byPartition()
+                        .forEach((partition, more) -> partitions
+                                .computeIfAbsent(partition, _ -> new ArrayList<>())
+                                .addAll(more));
+            } catch (RequestException refusal) {
+                refusals.put(post, refusal);
+            }
+        }
+        Schema schema = columns.schema();
+        SnapshotDraft.Builder append = SnapshotDraft.newBuilder();
+        TableLayout next =
+                new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
+        partitions.forEach((partition, rows) -> append.addAdd(writeFile(store, table, next, partition, rows)));
+        Commit.Builder commit = Commit.newBuilder()
+                .addSnapshots(append)
+                .setSchemaId(layout.definition().getCurrentSchemaId());
+        counts.keySet().forEach(post -> commit.addKeys(post.key));
+        if (schema.columns().size() > layout.schema().columns().size()) {
+            commit.setDefinitionVersion(layout.definition().getVersion())
+                    .setDefinitionChange(EventDefinitions.widened(layout, schema));
+        }
+        return new Batch(commit.build(), counts, refusals);
+    }
+
+    private static FileEntry writeFile(
+            ObjectStore store, TableId table, TableLayout layout, List<?> partition, List<StructLike> rows) {
+        StoreOutputFile file = new TableFileIO(store, table)
+                .newOutputFile(TablePaths.uri(table, "data/events-" + UUID.randomUUID() + ".parquet"));
+        RowWriter writer =
+                new RowWriter(file, layout.schema(), RowWriter.statistics(layout.definition(), layout.schema()));
+        rows.forEach(writer::add);
+        FileAppender<?> written = writer.finish();
+        DataFiles.Builder entry = DataFiles.builder(layout.defaultSpec())
+                .withPath(file.location())
+                .withFileSizeInBytes(written.length())
+                .withMetrics(written.metrics())
+                .withSplitOffsets(written.splitOffsets());
+        if (layout.defaultSpec().isPartitioned()) {
+            entry.withPartition(Rows.struct(partition));
+        }
+        return FileEntries.of(table, layout, entry.build());
+    }
+}

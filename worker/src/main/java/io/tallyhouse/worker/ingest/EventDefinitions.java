@@ -1,0 +1,109 @@
+package io.tallyhouse.worker.ingest;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.worker.ingest.rows.Columns;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** The definitions that events give to tables. */
+public final class EventDefinitions {
+    static final String UNPARTITIONED = "none";
+
+    /** Of several times in an event, the first that has one of these names says when it happened. */
+    private static final List<String> EVENT_TIME_NAMES =
+            List.of("event_time", "event_timestamp", "timestamp", "ts", "time", "occurred_at", "at");
+
+    private EventDefinitions() {}
+
+    static DefinitionChange first(Schema schema, Optional<String> partitionBy) {
+        if (schema.columns().isEmpty()) {
+            throw Failure.INVALID.because("the events have no values to make columns from");
+        }
+        return Definitions.first(
+                schema, byDay(schema, partitionBy), SortOrder.unsorted(), Definitions.DEFAULT_PROPERTIES);
+    }
+
+    /** @param partitionBy a time column, or {@code none}; if absent, the one that says when an event happened */
+    public static PartitionSpec byDay(Schema schema, Optional<String> partitionBy) {
+        PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
+        if (!partitionBy.equals(Optional.of(UNPARTITIONED))) {
+            String source = eventTime(schema, partitionBy).name();
+            String name = source + "_day";
+            while (schema.caseInsensitiveFindField(name) != null) {
+                name += "_";
+            }
+            spec.day(source, name);
+        }
+        return spec.build();
+    }
+
+    /** @param columns the layout's, and then new ones */
+    static DefinitionChange widened(TableLayout layout, Schema columns) {
+        Definition present = layout.definition();
+        int id = Collections.max(present.getSchemaIdsList()) + 1;
+        Schema schema = new Schema(id, columns.columns(), columns.identifierFieldIds());
+        Definition.Builder next = present.toBuilder()
+                .setCurrentSchemaId(id)
+                .setLastColumnId(schema.highestFieldId())
+                .clearSchemaIds()
+                .addAllSchemaIds(
+                        Definitions.listedSchemas(Iterables.concat(present.getSchemaIdsList(), List.of(id)), id));
+        next.getViewBuilder()
+                .setHighestUsedColumnId(schema.highestFieldId())
+                .clearEarlier()
+                .addAllEarlier(Definitions.versionsThrough(present));
+        String mapping = present.getPropertiesMap().get(TableProperties.DEFAULT_NAME_MAPPING);
+        if (mapping != null) {
+            List<NestedField> added = schema.columns()
+                    .subList(layout.schema().columns().size(), schema.columns().size());
+            next.putProperties(
+                    TableProperties.DEFAULT_NAME_MAPPING, mapped(NameMappingParser.fromJson(mapping), added));
+        }
+        return DefinitionChange.newBuilder()
+                .setNext(next)
+                .addAddedParts(Definitions.part(schema))
+                .build();
+    }
+
+    private static String mapped(NameMapping mapping, List<NestedField> added) {
+        List<MappedField> fields = new ArrayList<>(mapping.asMappedFields().fields());
+        added.stream()
+                .filter(column -> mapping.find(column.name()) == null)
+                .forEach(column -> fields.add(MappedField.of(column.fieldId(), column.name())));
+        return NameMappingParser.toJson(NameMapping.of(fields));
+    }
+
+    private static NestedField eventTime(Schema schema, Optional<String> named) {
+        List<NestedField> times = schema.columns().stream()
+                .filter(column ->
+                        column.type() instanceof Types.TimestampType || column.type() instanceof Types.DateType)
+                .toList();
+        if (named.isEmpty() && times.size() == 1) {
+            return times.getFirst();
+        }
+        return named.map(List::of).orElse(EVENT_TIME_NAMES).stream()
+                .flatMap(name -> times.stream()
+                        .filter(column -> Columns.fold(column.name()).equals(Columns.fold(name))))
+                .findFirst()
+                .orElseThrow(() -> Failure.INVALID.because(
+                        "set partition-by to the field that says when an event happened, or to none; these read as times: "
+                                + Lists.transform(times, NestedField::name)));
+    }
+}

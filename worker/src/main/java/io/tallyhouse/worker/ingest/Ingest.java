@@ -1,0 +1,170 @@
+package io.tallyhouse.worker.ingest;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.events.EventPost;
+import io.tallyhouse.model.events.EventSink;
+import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.ingest.rows.Columns;
+import io.tallyhouse.worker.ingest.rows.Rows;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+
+/** Lands each table's posts in batches. A post is answered only by a commit that holds its key, or by a refusal. */
+public final class Ingest implements EventSink, AutoCloseable {
+    private static final Duration WRITING_TIME = Duration.ofMinutes(10);
+    private static final int MAX_CONFLICTS = 10;
+
+    private final Catalog catalog;
+    private final ObjectStore store;
+    private final FormerColumns formerColumns;
+    private final Encoders encoders;
+    private final Lanes lanes;
+    private final Counter committedEvents;
+    private final Counter committedBatches;
+
+    /** @param asTenant runs work so that it takes that tenant's turn at the shards, and not maintenance's */
+    public Ingest(
+            Catalog catalog,
+            ObjectStore store,
+            BiConsumer<Integer, Runnable> asTenant,
+            Settings settings,
+            MeterRegistry metrics) {
+        this.catalog = catalog;
+        this.store = store;
+        formerColumns = new FormerColumns(catalog.tables());
+        encoders = new Encoders(settings.get(IngestSettings.THREADS));
+        committedEvents = metrics.counter("tallyhouse.ingest.events");
+        committedBatches = metrics.counter("tallyhouse.ingest.batches");
+        lanes = new Lanes(
+                settings.get(IngestSettings.BATCH_INTERVAL),
+                (table, posts) -> asTenant.accept(table.id().tenant(), () -> land(table, posts)));
+    }
+
+    @Override
+    public Receipt append(TableRef table, EventPost post) {
+        Waiting waiting = new Waiting(post);
+        lanes.add(table, waiting);
+        try {
+            return Futures.await(waiting.answer);
+        } catch (RequestException refusal) {
+            // A post that has landed gets its first answer, whatever would be wrong with it now.
+            if (post.key().isEmpty()
+                    || refusal.failure() == Failure.UNAVAILABLE
+                    || refusal.failure() == Failure.UNKNOWN) {
+                throw refusal;
+            }
+            CommitResult first = catalog.commits()
+                    .firstAnswer(table.id(), List.of(waiting.key))
+                    .orElseThrow(() -> refusal);
+            return new Receipt(first.getSnapshotId(), encoders.run(table.id().tenant(), _ -> Rows.count(post)));
+        }
+    }
+
+    @Override
+    public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
+        Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
+        Optional<String> eventTime = partitionBy.filter(name -> !name.equals(EventDefinitions.UNPARTITIONED));
+        Schema schema = encoders.run(
+                tenant,
+                memory -> Rows.read(post, none, PartitionSpec.unpartitioned(), eventTime, memory::use)
+                        .columns()
+                        .schema());
+        return EventDefinitions.first(schema, partitionBy);
+    }
+
+    @Override
+    public void close() {
+        encoders.close();
+    }
+
+    /** Answers at least one post. A batch that loses to a change of the table is made again from the posts' text. */
+    private void land(TableRef table, List<Waiting> posts) {
+        for (int conflicts = 0; posts.stream().noneMatch(post -> post.answer.isDone()); conflicts++) {
+            if (conflicts == MAX_CONFLICTS) {
+                throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
+            }
+            Batch batch = write(table, posts);
+            if (batch.rows().isEmpty() || commit(table, batch)) {
+                // Only now, since a post may have been refused for a column that another in the batch would add.
+                batch.refusals().forEach((post, refusal) -> post.answer.completeExceptionally(refusal));
+            }
+        }
+    }
+
+    private Batch write(TableRef table, List<Waiting> posts) {
+        TableId id = table.id();
+        try {
+            Head head = catalog.commits().allowWrites(table, WRITING_TIME);
+            TableLayout layout = catalog.tables().layout(id, head.getDefinitionVersion());
+            Definition definition = layout.definition();
+            Columns columns = new Columns(
+                    layout.schema(),
+                    definition.getLastColumnId(),
+                    List.copyOf(layout.specs().values()),
+                    () -> formerColumns.of(id, definition));
+            return encoders.run(id.tenant(), memory -> Batch.write(store, id, layout, columns, posts, memory));
+        } catch (RequestException failed) {
+            throw failed.failure() == Failure.UNKNOWN
+                    ? Failure.UNAVAILABLE.because("the events could not be written", failed)
+                    : failed;
+        }
+    }
+
+    /** Whether it landed now. If not, its files are left to the sweep for orphans. */
+    private boolean commit(TableRef table, Batch batch) {
+        CommitResult result;
+        try {
+            result = catalog.commits().commit(table, batch.commit());
+        } catch (RequestException refusal) {
+            boolean mayBeOneKey = refusal.failure() == Failure.INVALID || refusal.failure() == Failure.EXPIRED;
+            if (refusal.failure() == Failure.CONFLICT || (mayBeOneKey && refuseBadKeys(table.id(), batch))) {
+                return false;
+            }
+            throw refusal;
+        }
+        boolean landed = result.getKnownKeysCount() == 0;
+        batch.rows().forEach((post, rows) -> {
+            if (landed) {
+                committedEvents.increment((double) rows);
+                post.answer.complete(new Receipt(result.getSnapshotId(), rows));
+            } else if (result.containsKnownKeys(post.key.getKey())) {
+                post.answer.complete(new Receipt(result.getKnownKeysOrThrow(post.key.getKey()), rows));
+            }
+        });
+        committedBatches.increment(landed ? 1 : 0);
+        return landed;
+    }
+
+    /** A key that is too old, or was used for other events, must fail only its own post. Returns whether one did. */
+    private boolean refuseBadKeys(TableId table, Batch batch) {
+        boolean any = false;
+        for (Waiting post : batch.rows().keySet()) {
+            try {
+                catalog.commits().firstAnswer(table, List.of(post.key));
+            } catch (RequestException refusal) {
+                post.answer.completeExceptionally(refusal);
+                any = true;
+            }
+        }
+        return any;
+    }
+}

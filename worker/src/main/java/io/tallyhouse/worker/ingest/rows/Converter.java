@@ -1,0 +1,129 @@
+package io.tallyhouse.worker.ingest.rows;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tallyhouse.worker.ingest.text.Event;
+import io.tallyhouse.worker.ingest.text.JsonSyntax;
+import io.tallyhouse.worker.ingest.text.Value;
+import io.tallyhouse.worker.ingest.text.Value.Kind;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a value as its column's type, however deeply that nests.
+ *
+ * @param memory is told roughly how many bytes each result takes
+ */
+record Converter(Scalars scalars, LongConsumer memory) {
+    /** The comment of a string column that holds any value as JSON. */
+    static final String JSON_COLUMN = "JSON";
+
+    private static final int OBJECT_BYTES = 32;
+    private static final int BUFFER_BYTES = 72;
+
+    /** @throws IllegalArgumentException if it does not fit, saying why */
+    @Nullable
+    Object read(@Nullable Value value, NestedField column) {
+        Type type = column.type();
+        if (value == null
+                || (value.kind() == Kind.CELL && !isString(type) && value.text().isBlank())) {
+            checkArgument(column.isOptional(), "it is required");
+            return null;
+        }
+        try {
+            Object result = switch (type) {
+                case Types.StructType struct -> struct(nested(value, Kind.OBJECT), struct);
+                case Types.ListType list -> list(nested(value, Kind.ARRAY), list);
+                case Types.MapType map -> map(nested(value, Kind.OBJECT), map);
+                case Types.StringType _ when JSON_COLUMN.equals(column.doc()) -> Scalars.utf8(json(value));
+                default -> scalars.read(value, type);
+            };
+            memory.accept(result instanceof ByteBuffer bytes ? BUFFER_BYTES + bytes.remaining() : OBJECT_BYTES);
+            return result;
+        } catch (IllegalArgumentException | DateTimeException unfit) {
+            String typeName = type.isNestedType() ? type.typeId().name().toLowerCase(Locale.ROOT) : type.toString();
+            throw new IllegalArgumentException(
+                    "%s does not fit %s: %s".formatted(value, typeName, unfit.getMessage()), unfit);
+        }
+    }
+
+    Row newRow(int width) {
+        memory.accept(OBJECT_BYTES + (long) Long.BYTES * width);
+        return new Row(width);
+    }
+
+    private Row struct(Value object, Types.StructType struct) {
+        List<NestedField> fields = struct.fields();
+        Row row = newRow(fields.size());
+        Set<NestedField> seen = new HashSet<>();
+        JsonSyntax.forEachMember(object, member -> {
+            NestedField field = Optional.ofNullable(struct.field(member.name()))
+                    .or(() -> Optional.ofNullable(struct.caseInsensitiveField(member.name())))
+                    .orElseThrow(() -> new IllegalArgumentException("it has no field '%s'".formatted(member.name())));
+            checkArgument(seen.add(field), "'%s' is there twice", member.name());
+            row.set(fields.indexOf(field), member(member, field));
+        });
+        fields.forEach(
+                field -> checkArgument(field.isOptional() || seen.contains(field), "'%s' is required", field.name()));
+        return row;
+    }
+
+    private List<?> list(Value array, Types.ListType list) {
+        List<@Nullable Object> elements = new ArrayList<>();
+        JsonSyntax.forEachMember(array, element -> {
+            memory.accept(Long.BYTES);
+            elements.add(read(element.value(), list.fields().getFirst()));
+        });
+        return elements;
+    }
+
+    private Map<?, ?> map(Value object, Types.MapType map) {
+        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        JsonSyntax.forEachMember(object, member -> {
+            memory.accept(2 * OBJECT_BYTES);
+            Object key = read(new Value(Kind.CELL, member.name()), map.fields().getFirst());
+            checkArgument(!entries.containsKey(key), "'%s' is there twice", member.name());
+            entries.put(key, member(member, map.fields().getLast()));
+        });
+        return entries;
+    }
+
+    private @Nullable Object member(Event.Field member, NestedField field) {
+        try {
+            return read(member.value(), field);
+        } catch (IllegalArgumentException unfit) {
+            throw new IllegalArgumentException("in '%s', %s".formatted(member.name(), unfit.getMessage()), unfit);
+        }
+    }
+
+    private static Value nested(Value value, Kind kind) {
+        Value parsed = value.kind() == Kind.CELL ? JsonSyntax.parse(value.text()) : value;
+        if (parsed == null || parsed.kind() != kind) {
+            throw new IllegalArgumentException("it is not a JSON " + kind.name().toLowerCase(Locale.ROOT));
+        }
+        return parsed;
+    }
+
+    /** A cell holds JSON already, as an export of this column would. */
+    private static String json(Value value) {
+        Value parsed = value.kind() == Kind.CELL ? JsonSyntax.parse(value.text()) : value;
+        return parsed == null ? "null" : parsed.toJson();
+    }
+
+    private static boolean isString(Type type) {
+        return type.typeId() == Type.TypeID.STRING;
+    }
+}

@@ -1,0 +1,111 @@
+package io.tallyhouse.worker.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.worker.TestTable;
+import io.tallyhouse.worker.Warehouse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BatchingTest {
+    private final Warehouse warehouse = new Warehouse();
+    private final TestTable table = warehouse.createTable(Map.of());
+
+    @AutoClose
+    private final Sender sender = new Sender(warehouse);
+
+    @AutoClose
+    private final Sender otherNode = new Sender(warehouse);
+
+    @Test
+    void postsThatWaitTogetherShareOneFile() {
+        List<CompletableFuture<Receipt>> answers =
+                together(Map.entry("a", "{'id':1}"), Map.entry("", "{'id':2,'x':1}"), Map.entry("c", "id\n3\n4"));
+        assertThat(answers)
+                .map(Futures::await)
+                .containsExactly(new Receipt(2, 1), new Receipt(2, 1), new Receipt(2, 2));
+        assertThat(table.dataFiles()).hasSize(2);
+        assertThat(table.ids()).isEqualTo(TestTable.range(0, 5));
+    }
+
+    @Test
+    void noPostInABatchHarmsAnother() {
+        otherNode.sendWithKey(table, "landed", "{'id':1}");
+        otherNode.sendWithKey(table, "used", "{'id':2}");
+        List<CompletableFuture<Receipt>> answers = together(
+                Map.entry("bad", "{'id':90,'junk':1}\n{'id':'x'}"),
+                Map.entry("used", "{'id':91}"),
+                Map.entry("landed", "{'id':1}"),
+                Map.entry("twice", "{'id':3}"),
+                Map.entry("twice", "{'id':3}"),
+                Map.entry("", "{'id':4}"));
+
+        assertThatThrownBy(answers.get(0)::join).hasMessageContaining("line 2, field 'id'");
+        assertThatThrownBy(answers.get(1)::join).hasMessageContaining("different request");
+        assertThat(answers.subList(2, 6))
+                .map(answer -> answer.join().snapshotId())
+                .containsExactly(1L, 4L, 4L, 4L);
+        assertThat(table.ids()).isEqualTo(TestTable.range(0, 5));
+        assertThat(Sender.columns(table)).hasSize(2);
+    }
+
+    @Test
+    void aKeyThatIsTooOldFailsOnlyItsOwnPost() {
+        warehouse.advance(Duration.ofDays(1));
+        List<CompletableFuture<Receipt>> answers =
+                together(Map.entry("00000000-0001-7000-8000-000000000000", "{'id':90}"), Map.entry("new", "{'id':1}"));
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("too old");
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aResendThatOvertakesItsOriginalAddsNothing() {
+        sender.calls.once("before commit", () -> otherNode.sendWithKey(table, "k", "{'id':1}"));
+        assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
+        assertThat(table.ids()).containsExactly(1L);
+    }
+
+    @Test
+    void aResendAfterALostAnswerGetsItEvenIfItsEventsNoLongerFit() {
+        sender.calls.once("after commit", () -> {
+            throw Failure.UNKNOWN.because("the reply was lost");
+        });
+        String events = "{'id':1,'region':'eu'}\n{'id':2}";
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", events)).hasMessageContaining("lost");
+        table.evolve(TestTable.EVENTS.findField("id"));
+        assertThat(otherNode.sendWithKey(table, "k", events)).isEqualTo(new Receipt(1, 2));
+        assertThat(table.ids()).containsExactly(1L, 2L);
+    }
+
+    /** Queues the posts, in order, while the commit of one more, with the id 0, is held up. */
+    @SafeVarargs
+    private List<CompletableFuture<Receipt>> together(Map.Entry<String, String>... keysAndTexts) {
+        List<CompletableFuture<Receipt>> answers = new CopyOnWriteArrayList<>();
+        List<Map.Entry<String, String>> posts = new ArrayList<>();
+        for (Map.Entry<String, String> post : keysAndTexts) {
+            posts.add(post);
+        }
+        sender.calls.once(
+                "before commit",
+                () -> posts.forEach(post -> answers.add(CompletableFuture.supplyAsync(
+                        () -> sender.sendWithKey(table, post.getKey(), post.getValue()), task -> {
+                            Thread request = Thread.ofVirtual().start(task);
+                            while (request.getState() != Thread.State.WAITING) {
+                                Thread.yield();
+                            }
+                        }))));
+        sender.send(table, "{'id':0}");
+        return answers;
+    }
+}

@@ -1,0 +1,128 @@
+package io.tallyhouse.worker.ingest;
+
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.events.EventPost;
+import io.tallyhouse.worker.TestTable;
+import io.tallyhouse.worker.Warehouse;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class NewColumnsTest {
+    private static final NestedField ID = TestTable.EVENTS.findField("id");
+
+    @AutoClose
+    private final Sender sender = new Sender(new Warehouse());
+
+    private final TestTable table = sender.warehouse.createTable(Map.of());
+
+    @Test
+    void ordinaryDriftDoesNotBlockAStream() {
+        sender.send(table, "{'id':1,'price':10,'userId':7,'props':{'a':1},'later':null}");
+        sender.send(table, "{'id':2,'Price':9.99,'userId':9007199254740993,'props':'none','later':true}");
+        assertThat(Sender.columns(table))
+                .containsExactly(
+                        "id long", "region string", "price double", "userId long", "props string", "later boolean");
+        assertThat(Sender.rows(table))
+                .containsExactly("1|null|10.0|7|{\"a\":1}|null", "2|null|9.99|9007199254740993|\"none\"|true");
+        assertThat(table.head().getSnapshotId()).isEqualTo(2);
+    }
+
+    @Test
+    void aTypeHoldsEveryValueOfThePostThatMakesIt() {
+        sender.send(table, """
+                id,zip,big,exact,huge,at,day,mixed,nanos
+                1,10115,1,1,1,2027-01-05T12:00:00Z,2027-01-05,1,2027-01-05T12:00:00.123456789Z
+                2,02134,9007199254740993,0.123456789012345678,123456789012345678901234567890,,,n/a,
+                """);
+        assertThat(Sender.columns(table))
+                .endsWith(
+                        "zip string",
+                        "big long",
+                        "exact decimal(38, 18)",
+                        "huge string",
+                        "at timestamptz",
+                        "day date",
+                        "mixed string",
+                        "nanos string");
+        assertThat(Sender.rows(table).getLast())
+                .startsWith("2|null|02134|9007199254740993|0.123456789012345678|123456789012345678901234567890|");
+    }
+
+    @Test
+    void aDroppedColumnStaysDroppedAndARenamedOneKeepsItsStream() {
+        sender.send(table, "{'id':1,'email':'a@b'}");
+        table.evolve(ID, optional(2, "area", Types.StringType.get()));
+        // More schemas than a definition lists.
+        for (int column = 0; column < 25; column++) {
+            sender.send(table, "{'id':2,'c%d':1}".formatted(column));
+        }
+        try (Sender another = new Sender(sender.warehouse)) {
+            another.refuses(table, "{'id':3,'Email':'a@b'}", "field 'Email'", "dropped");
+        }
+        sender.send(table, Sender.bytes("{'id':3,'region':'eu','email':'a@b'}"), "ignore=email");
+        assertThat(Sender.columns(table)).hasSize(27).noneMatch(column -> column.contains("email"));
+        assertThat(Sender.rows(table)).anyMatch(row -> row.startsWith("3|eu|"));
+        assertThat(table.layout().schema().findField("c0").fieldId()).isEqualTo(4);
+        assertThat(table.layout().definition().getSchemaIdsList()).hasSize(20);
+    }
+
+    @Test
+    void aBatchThatLosesToASchemaChangeIsMadeAgain() {
+        sender.calls.once("before commit", () -> table.evolve(ID, optional(3, "n", Types.IntegerType.get())));
+        sender.send(table, "{'id':1,'other':'x','n':5}");
+        assertThat(Sender.columns(table)).containsExactly("id long", "n int", "other string");
+        assertThat(Sender.rows(table)).containsExactly("1|5|x");
+    }
+
+    @Test
+    void newColumnsJoinTheNameMapping() {
+        TestTable mapped = sender.warehouse.createTable(
+                Map.of(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\":1,\"names\":[\"id\"]}]"));
+        sender.send(mapped, "{'id':1,'page url':'/'}");
+        String mapping = mapped.layout().definition().getPropertiesOrThrow(TableProperties.DEFAULT_NAME_MAPPING);
+        assertThat(NameMappingParser.fromJson(mapping).find("page url").id()).isEqualTo(3);
+        assertThat(Sender.rows(mapped)).containsExactly("1|null|/");
+    }
+
+    @Test
+    void columnsStopAtTheLimitAndAtNamesThatWouldBreakTheTable() {
+        sender.refuses(
+                table,
+                IntStream.range(0, 999).mapToObj(",'c%d':1"::formatted).collect(Collectors.joining("", "{'id':1", "}")),
+                "field 'c998'",
+                "up to 1000");
+        sender.refuses(table, "{'id':1,'_file':1}", "reserves");
+        sender.refuses(table, "{'id':1,'a b':1,'a_x20b':2}", "another column's name");
+    }
+
+    @Test
+    void aNewTableIsPartitionedByTheDayOfItsEvents() {
+        assertThat(firstSpec("{'seen':'2027-01-05T12:00:00Z','n':1}", Optional.empty()))
+                .contains("seen_day", "\"day\"");
+        assertThat(firstSpec("{'born':'1990-01-01','Timestamp':'2027-01-05 12:00'}", Optional.empty()))
+                .contains("Timestamp_day");
+        assertThat(firstSpec("{'t':1799150400}", Optional.of("t"))).contains("t_day");
+        assertThat(firstSpec("{'n':1}", Optional.of("none"))).contains("\"fields\":[]");
+        assertThatThrownBy(() -> firstSpec("{'a':'2027-01-05','b':'2027-01-06'}", Optional.empty()))
+                .hasMessageContainingAll("partition-by", "[a, b]");
+    }
+
+    private String firstSpec(String events, Optional<String> partitionBy) {
+        EventPost post = Sender.post(Sender.bytes(events), "", "epoch-unit=s");
+        return sender.ingest
+                .firstDefinition(Warehouse.TENANT, post, partitionBy)
+                .getAddedParts(1)
+                .getJson();
+    }
+}
