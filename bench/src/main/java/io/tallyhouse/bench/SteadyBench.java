@@ -133,6 +133,7 @@ final class SteadyBench extends Benchmark {
         Levels levels = new Levels(target, run.fleet().tables().getFirst().table(), clock);
         background.repeat("pinned-reads", Math.max(3, workload.rate() / 50), readers::readPinned);
         background.repeat("iceberg-reads", Math.max(1, workload.rate() / 500), readers::readThroughIceberg);
+        background.repeat("holds", Math.max(2, workload.rate() / 100), readers::checkHold);
         background.repeat("deletes", Math.max(1, workload.tables() / 30), janitor::visitNextTable);
         background.repeat("samples", 1, () -> {
             levels.sample();

@@ -9,9 +9,12 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
@@ -48,11 +51,43 @@ public record Readers(Fleet fleet, Background background, Duration retention) {
                         Long.parseLong(metadata.currentSnapshot().summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)),
                         IcebergGenerics.read(view).build());
             } catch (RuntimeException failed) {
-                // Past the hold, a missing file is the slow reader's fault; within it, the server's.
-                throw new IOException(sinceLoad + " after a load with a hold of " + retention + ": " + failed, failed);
+                throw explain(failed, sinceLoad.elapsed());
             }
         }
         background.pause(Duration.ofSeconds(1));
+    }
+
+    /**
+     * A scan is too slow, or too quick, to show that a hold lasts its whole time. This waits out most of it, and then asks
+     * only whether the manifests are there. An answer that comes after the hold proves nothing, and is let pass.
+     */
+    public void checkHold() throws IOException {
+        Table table = pick();
+        Stopwatch sinceLoad = Stopwatch.createStarted();
+        Snapshot snapshot = table.load().currentSnapshot();
+        try {
+            List<ManifestFile> manifests =
+                    snapshot == null ? List.of() : snapshot.allManifests(new StorageFileIO(table.storage()));
+            background.pause(retention.multipliedBy(9).dividedBy(10).minus(sinceLoad.elapsed()));
+            manifests.forEach(manifest -> table.storage().sizeBytes(manifest.path()));
+        } catch (RuntimeException failed) {
+            Duration elapsed = sinceLoad.elapsed();
+            if (elapsed.compareTo(retention) < 0) {
+                throw explain(failed, elapsed);
+            }
+        }
+    }
+
+    /** The hold began after the load was sent, so it cannot have ended within its length of that moment. */
+    private IOException explain(RuntimeException failed, Duration sinceLoad) {
+        return new IOException(
+                "%s: %,d ms after a load that holds for %,d ms: %s"
+                        .formatted(
+                                sinceLoad.compareTo(retention) < 0 ? "FAILED WITHIN ITS HOLD" : "outlived its hold",
+                                sinceLoad.toMillis(),
+                                retention.toMillis(),
+                                failed),
+                failed);
     }
 
     private Table pick() {

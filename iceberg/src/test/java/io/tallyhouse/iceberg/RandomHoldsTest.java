@@ -1,0 +1,82 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Overlapping holds share manifests, and end in any order relative to expiry, rendering and collection. */
+class RandomHoldsTest {
+    private static final Duration HOLD = Duration.ofHours(25);
+    private static final int STEPS = 250;
+
+    private record Load(Table engine, List<String> paths, Duration at) {}
+
+    private final Lake lake = new Lake();
+    private final List<DataFile> live = new ArrayList<>();
+    private final List<Load> loads = new ArrayList<>();
+    private Duration now = Duration.ZERO;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 6})
+    void everyLoadCanBeScannedUntilItsHoldEndsAndThenNothingIsLeft(int retained) {
+        Random random = new Random(retained);
+        TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", Integer.toString(retained)));
+        IcebergService other = lake.newNode();
+        live.add(lake.append(table, 0));
+        int scans = 0;
+        for (int step = 0; step < STEPS; step++) {
+            switch (random.nextInt(8)) {
+                case 0, 1, 2 -> live.add(lake.append(table, step));
+                case 3 -> replaceSome(table, random);
+                case 4 -> loads.add(new Load(lake.engine(table), livePaths(), now));
+                case 5 -> {
+                    long snapshotId = Math.max(1, lake.head(table) - random.nextInt(12));
+                    var _ = other.renderedObjects().resolve(table.id(), PromisedNames.list(snapshotId));
+                }
+                default -> scans += collectAndScan(table, Duration.ofMinutes(random.nextInt(600)));
+            }
+        }
+        assertThat(scans).isGreaterThan(40);
+
+        lake.memory.drop(table.id());
+        lake.collectAfter(Lake.AGES, table);
+        assertThat(lake.rendered(table)).isEmpty();
+    }
+
+    private void replaceSome(TableRef table, Random random) {
+        Collections.shuffle(live, random);
+        List<DataFile> inputs = live.subList(0, 1 + random.nextInt(Math.min(4, live.size())));
+        DataFile output = lake.dataFile(table, random.nextInt(3));
+        lake.commit(table, Operation.OVERWRITE, List.of(output), inputs);
+        inputs.clear();
+        live.add(output);
+    }
+
+    private int collectAndScan(TableRef table, Duration wait) {
+        lake.collectAfter(wait, table);
+        now = now.plus(wait);
+        loads.removeIf(load -> now.minus(load.at()).compareTo(HOLD) > 0);
+        for (Load load : loads) {
+            assertThat(Lake.paths(load.engine().newScan()))
+                    .containsExactlyInAnyOrderElementsOf(load.paths())
+                    .allMatch(path -> load.engine().io().newInputFile(path).exists());
+        }
+        return loads.size();
+    }
+
+    private List<String> livePaths() {
+        return live.stream().map(DataFile::location).toList();
+    }
+}
