@@ -32,8 +32,8 @@ final class ChoreLoop implements AutoCloseable {
 
     /** One bounded turn of work on one table. */
     interface Job {
-        /** Returns whether the table is due again at once. After a failure it is offered again when its lease ends. */
-        boolean run(TableId table);
+        /** After a failure the table is offered again when its lease ends. */
+        void run(TableId table);
     }
 
     record Plan(Chore chore, Job job, int slots, Duration lease, Thread.Builder threads) {}
@@ -137,9 +137,9 @@ final class ChoreLoop implements AutoCloseable {
         Timer.Sample started = Timer.start(metrics);
         String outcome = "failed";
         try {
-            if (plan.job().run(table)) {
-                ask(table.shard());
-            }
+            plan.job().run(table);
+            // A busy table is often due again by now, and should not wait for the next round.
+            ask(table.shard());
             outcome = "done";
         } catch (RequestException problem) {
             if (problem.failure() == Failure.NO_SUCH_TABLE) {

@@ -9,7 +9,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.collection.Collector;
 import io.tallyhouse.worker.collection.Sweeper;
 import io.tallyhouse.worker.compaction.Compactor;
-import io.tallyhouse.worker.parquet.Understudies;
+import io.tallyhouse.worker.parquet.ReaderProcesses;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -23,10 +23,10 @@ public final class Maintenance implements AutoCloseable {
     private static final int LEASES_PER_SWEEP = 5;
 
     private final List<ChoreLoop> loops;
-    private final Understudies understudies;
+    private final ReaderProcesses readers;
 
-    private Maintenance(List<ChoreLoop> loops, Understudies understudies) {
-        this.understudies = understudies;
+    private Maintenance(List<ChoreLoop> loops, ReaderProcesses readers) {
+        this.readers = readers;
         this.loops = loops;
     }
 
@@ -37,17 +37,14 @@ public final class Maintenance implements AutoCloseable {
         Collector collector = new Collector(catalog.upkeep(), store, deletes::acquire, metrics);
         Sweeper sweeper = new Sweeper(catalog.upkeep(), store, deletes::acquire, metrics);
         int compactionThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
-        Understudies understudies = new Understudies(compactionThreads);
-        Compactor compactor = new Compactor(catalog, store, understudies, InstantSource.system(), settings, metrics);
+        ReaderProcesses readers = new ReaderProcesses(compactionThreads);
+        Compactor compactor = new Compactor(catalog, store, readers, InstantSource.system(), settings, metrics);
 
         ChoreLoop.Plan collection = new ChoreLoop.Plan(
                 Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, lease, Thread.ofVirtual());
         ChoreLoop.Plan sweeps = new ChoreLoop.Plan(
                 Chore.SWEEP,
-                table -> {
-                    sweeper.sweep(table);
-                    return false;
-                },
+                sweeper::sweep,
                 TABLES_SWEPT_AT_ONCE,
                 lease.multipliedBy(LEASES_PER_SWEEP),
                 Thread.ofVirtual());
@@ -63,13 +60,13 @@ public final class Maintenance implements AutoCloseable {
                         ChoreLoop.start(collection, catalog, poll, metrics),
                         ChoreLoop.start(sweeps, catalog, poll, metrics),
                         ChoreLoop.start(compaction, catalog, poll, metrics)),
-                understudies);
+                readers);
     }
 
     /** Abandons the work in hand, which is as safe as a crash. */
     @Override
     public void close() {
         loops.forEach(ChoreLoop::close);
-        understudies.close();
+        readers.close();
     }
 }

@@ -18,7 +18,7 @@ import io.tallyhouse.worker.audit.Problem;
 import io.tallyhouse.worker.collection.Collector;
 import io.tallyhouse.worker.collection.Sweeper;
 import io.tallyhouse.worker.compaction.Compactor;
-import io.tallyhouse.worker.parquet.Understudies;
+import io.tallyhouse.worker.parquet.ReaderProcesses;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class TestWorker {
     public static final Duration LEASE = Duration.ofMinutes(1);
 
     /** Shared, since a process takes a second to start. They end with this one. */
-    private static final Understudies UNDERSTUDIES = new Understudies(1000);
+    private static final ReaderProcesses READERS = new ReaderProcesses(1000);
 
     public final Calls calls = new Calls();
     public final MeterRegistry metrics = new SimpleMeterRegistry();
@@ -51,7 +51,7 @@ public final class TestWorker {
         store = calls.watch(ObjectStore.class, realStore);
         collector = new Collector(catalog.upkeep(), store, _ -> {}, metrics);
         sweeper = new Sweeper(catalog.upkeep(), store, _ -> {}, metrics);
-        compactor = new Compactor(catalog, store, UNDERSTUDIES, clock, settings, metrics);
+        compactor = new Compactor(catalog, store, READERS, clock, settings, metrics);
         audit = new Audit(catalog, store, clock);
     }
 

@@ -34,19 +34,17 @@ public final class Collector {
         this.deleted = metrics.counter("tallyhouse.collection.deleted.objects", "kind", "doomed");
     }
 
-    /** Deletes a few thousand objects at most, and returns whether there may be more. */
-    public boolean collect(TableId table) {
+    /** Deletes a few thousand objects at most. */
+    public void collect(TableId table) {
         List<ObjectVersion> doomed = upkeep.doomed(table, BATCHES_AT_ONCE * OBJECTS_PER_BATCH);
         if (doomed.isEmpty()) {
             upkeep.forget(table, doomed);
-            return false;
+            return;
         }
         pace.accept(doomed.size());
         Lists.partition(doomed, OBJECTS_PER_BATCH).stream()
                 .gather(Gatherers.mapConcurrent(BATCHES_AT_ONCE, batch -> delete(table, batch)))
                 .forEach(deleted::increment);
-        // The shard may still be dooming, so even a short list is worth another look.
-        return true;
     }
 
     private int delete(TableId table, List<ObjectVersion> batch) {

@@ -15,7 +15,7 @@ import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.WorkerSettings;
 import io.tallyhouse.worker.compaction.PartitionCompaction.Outcome;
-import io.tallyhouse.worker.parquet.Understudies;
+import io.tallyhouse.worker.parquet.ReaderProcesses;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,19 +51,18 @@ public final class Compactor {
     public Compactor(
             Catalog catalog,
             ObjectStore store,
-            Understudies understudies,
+            ReaderProcesses readers,
             InstantSource clock,
             Settings settings,
             MeterRegistry metrics) {
-        this.context = new Job.Context(catalog, store, understudies, clock, new Rejects(clock, metrics), metrics);
+        this.context = new Job.Context(catalog, store, readers, clock, new Rejects(clock, metrics), metrics);
         this.catalog = catalog;
         this.tiers = new Tiers(settings.get(WorkerSettings.TARGET_FILE_BYTES), TARGET_ROWS);
         this.lister = new PartitionLister(tiers);
         this.quietAfter = settings.get(WorkerSettings.QUIET);
     }
 
-    /** Returns whether the table is due again at once. */
-    public boolean compact(TableId table) {
+    public void compact(TableId table) {
         Progress progress = turn(table, catalog.tables().head(TableRef.byId(table)));
         Optional<Duration> again = switch (progress.outcome()) {
             case SETTLED -> Optional.empty();
@@ -72,7 +71,6 @@ public final class Compactor {
             case UNFINISHED -> Optional.of(Duration.ZERO);
         };
         catalog.upkeep().finishCompaction(table, progress.throughSnapshot(), again);
-        return progress.outcome() == Outcome.UNFINISHED;
     }
 
     private Progress turn(TableId table, Head head) {

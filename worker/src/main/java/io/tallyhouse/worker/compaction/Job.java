@@ -9,9 +9,9 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.PinnedHead;
+import io.tallyhouse.worker.parquet.ReaderProcesses;
 import io.tallyhouse.worker.parquet.RowFile;
 import io.tallyhouse.worker.parquet.RowReader;
-import io.tallyhouse.worker.parquet.Understudies;
 import io.tallyhouse.worker.parquet.UnreadableFileException;
 import java.time.InstantSource;
 import java.util.HashSet;
@@ -28,7 +28,7 @@ final class Job implements AutoCloseable {
     record Context(
             Catalog catalog,
             ObjectStore store,
-            Understudies understudies,
+            ReaderProcesses readers,
             InstantSource clock,
             Rejects rejects,
             MeterRegistry metrics) {}
@@ -46,7 +46,7 @@ final class Job implements AutoCloseable {
         this.table = table;
         this.layout = layout;
         this.pin = new PinnedHead(context.catalog().pins(), context.clock(), table);
-        this.reader = new RowReader(context.store(), table, layout, context.understudies(), this::keepAlive);
+        this.reader = new RowReader(context.store(), table, layout, context.readers(), this::keepAlive);
     }
 
     Context context() {
@@ -142,7 +142,6 @@ final class Job implements AutoCloseable {
 
     @Override
     public void close() {
-        reader.close();
         pin.close();
     }
 

@@ -4,15 +4,26 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.compression.CompressionCodecFactory;
+import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.CodecFactory;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 
 /** Decompressors that outlast a file, because setting them up costs more than reading a tiny one does. */
-final class PageCodecs implements CompressionCodecFactory, AutoCloseable {
+final class PageCodecs implements CompressionCodecFactory {
     private final CodecFactory stock = new CodecFactory(new Configuration(false), 0);
     private final ZstdDecompressCtx zstd = new ZstdDecompressCtx();
+    private final ParquetReadOptions readOptions = ParquetReadOptions.builder(new PlainParquetConfiguration())
+            .withCodecFactory(this)
+            .withPageChecksumVerification(true)
+            .withUseHadoopVectoredIo(false)
+            .build();
+
+    ParquetReadOptions readOptions() {
+        return readOptions;
+    }
 
     @Override
     public BytesInputDecompressor getDecompressor(CompressionCodecName codec) {
@@ -43,10 +54,4 @@ final class PageCodecs implements CompressionCodecFactory, AutoCloseable {
     /** Called as each file is closed. */
     @Override
     public void release() {}
-
-    @Override
-    public void close() {
-        stock.release();
-        zstd.close();
-    }
 }

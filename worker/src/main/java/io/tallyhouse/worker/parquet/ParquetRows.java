@@ -6,20 +6,19 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.worker.parquet.Decoders.Decoder;
 import java.io.IOException;
 import java.util.Set;
-import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.TypeUtil;
-import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
-import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.schema.MessageType;
 
-/** The readings of a {@link RowFile}, as both the worker and its understudy do them. */
+/** The readings of a {@link RowFile}, as its reader process does them. */
 final class ParquetRows {
-    private static final int ROWS_PER_KEEP_ALIVE = 4096;
+    interface Sink {
+        void accept(StructLike row) throws IOException;
+    }
 
     private interface Reading<T> {
         T from(ParquetFileReader parquet) throws IOException;
@@ -28,18 +27,16 @@ final class ParquetRows {
     private final FileEntry entry;
     private final PageCodecs codecs;
     private final Decoders decoders;
-    private final Runnable keepAlive;
-    private final StoreInput input;
+    private final ParquetInput input;
 
-    ParquetRows(FileEntry entry, StoreInput input, PageCodecs codecs, Decoders decoders, Runnable keepAlive) {
+    ParquetRows(FileEntry entry, ParquetInput input, PageCodecs codecs, Decoders decoders) {
         this.entry = entry;
         this.codecs = codecs;
         this.decoders = decoders;
-        this.keepAlive = keepAlive;
         this.input = input;
     }
 
-    void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
+    void forEachRow(Schema schema, Sink each) {
         read(parquet -> {
             Decoder decoder = decoders.of(parquet.getFileMetaData().getSchema(), schema, entry.getSpecId());
             parquet.setRequestedSchema(decoder.columns());
@@ -47,10 +44,8 @@ final class ParquetRows {
             for (PageReadStore pages = parquet.readNextRowGroup(); pages != null; pages = parquet.readNextRowGroup()) {
                 decoder.rows().setPageSource(pages);
                 for (long left = pages.getRowCount(); left > 0; left--) {
-                    if (position % ROWS_PER_KEEP_ALIVE == ROWS_PER_KEEP_ALIVE - 1) {
-                        keepAlive.run();
-                    }
-                    each.accept(decoder.rows().read(null), position++);
+                    each.accept(decoder.rows().read(null));
+                    position++;
                 }
             }
             checkArgument(position == entry.getRecordCount(), "it gave %s rows", position);
@@ -69,14 +64,9 @@ final class ParquetRows {
     }
 
     private <T> T read(Reading<T> reading) {
-        ParquetReadOptions options = ParquetReadOptions.builder(new PlainParquetConfiguration())
-                .withCodecFactory(codecs)
-                .withPageChecksumVerification(true)
-                .withUseHadoopVectoredIo(false)
-                .build();
         try {
             checkArgument(entry.getFormat().isEmpty() && entry.getKeyMetadata().isEmpty(), "it is not plain Parquet");
-            try (ParquetFileReader parquet = ParquetFileReader.open(input, options)) {
+            try (ParquetFileReader parquet = ParquetFileReader.open(input, codecs.readOptions())) {
                 checkFooter(parquet);
                 return reading.from(parquet);
             }

@@ -1,30 +1,48 @@
 package io.tallyhouse.worker.parquet;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.worker.parquet.proto.Rehearsal;
-import io.tallyhouse.worker.parquet.proto.Rehearsal.Reading;
-import java.util.function.Consumer;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.worker.parquet.proto.ReadRequest;
+import io.tallyhouse.worker.parquet.proto.ReadRequest.Reading;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenant's file, which may hold anything. It gives exactly the rows that were committed, in Iceberg's internal types
- * but with strings as bytes, or throws {@link UnreadableFileException}. Each reading is first tried by an understudy.
+ * but with strings as bytes, or throws {@link UnreadableFileException}, perhaps after some of them.
  */
 public final class RowFile {
-    private final FileEntry entry;
-    private final TableLayout layout;
-    private final ParquetRows rows;
-    private final Consumer<Rehearsal.Builder> rehearse;
+    private static final int HEAD_BYTES = 64 << 10;
 
-    RowFile(FileEntry entry, TableLayout layout, ParquetRows rows, Consumer<Rehearsal.Builder> rehearse) {
+    /** What the files of one job share. */
+    record Context(ObjectStore store, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {}
+
+    private final Context context;
+    private final FileEntry entry;
+    private final StoredObject object;
+    private final ByteString head;
+
+    /** Fetches the first bytes, which are all of a small file. */
+    RowFile(Context context, FileEntry entry, StoredObject object) {
+        this.context = context;
         this.entry = entry;
-        this.layout = layout;
-        this.rows = rows;
-        this.rehearse = rehearse;
+        this.object = object;
+        this.head = object.size() == 0
+                ? ByteString.EMPTY
+                : UnsafeByteOperations.unsafeWrap(fetch(0, (int) Math.min(HEAD_BYTES, object.size())));
     }
 
     public FileEntry entry() {
@@ -33,11 +51,17 @@ public final class RowFile {
 
     /** Passes each row and its position. A row that {@code each} throws on also makes the file unreadable. */
     public void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
-        rehearse.accept(
-                schema.equals(layout.schema())
-                        ? rehearsal(Reading.WHOLE_ROWS)
-                        : rehearsal(Reading.SOME_COLUMNS).setColumnsJson(SchemaParser.toJson(schema)));
-        rows.forEachRow(schema, each);
+        Receiver receiver = new Receiver(each);
+        var _ = context.readers()
+                .read(
+                        context.layout(),
+                        schema.equals(context.layout().schema())
+                                ? request(Reading.WHOLE_ROWS)
+                                : request(Reading.SOME_COLUMNS).setColumnsJson(SchemaParser.toJson(schema)),
+                        receiver);
+        if (receiver.problem != null) {
+            throw UnreadableFileException.blame(entry, receiver.problem);
+        }
     }
 
     /**
@@ -45,11 +69,52 @@ public final class RowFile {
      * them, and in their widest types, so that data files from before and after a widening both read as them.
      */
     public Schema equalityColumns() {
-        rehearse.accept(rehearsal(Reading.EQUALITY_COLUMNS));
-        return rows.equalityColumns();
+        return SchemaParser.fromJson(context.readers()
+                .read(context.layout(), request(Reading.EQUALITY_COLUMNS), new Receiver((_, _) -> {}))
+                .getColumnsJson());
     }
 
-    private Rehearsal.Builder rehearsal(Reading reading) {
-        return Rehearsal.newBuilder().setFile(entry).setReading(reading);
+    private ReadRequest.Builder request(Reading reading) {
+        return ReadRequest.newBuilder().setFile(entry).setHead(head).setReading(reading);
+    }
+
+    /** A failed read surfaces as the store's failure, so the file is not blamed for it. */
+    private byte[] fetch(long offset, int length) {
+        try (DataInputStream content = new DataInputStream(context.store().read(object, offset, length))) {
+            byte[] range = new byte[length];
+            content.readFully(range);
+            return range;
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because("cannot read " + object.key() + ": " + problem, problem);
+        }
+    }
+
+    /** After a problem it lets the remaining rows go by, since stopping their process would cost a new one. */
+    private final class Receiver implements ReaderProcess.Caller {
+        private final ObjIntConsumer<StructLike> each;
+        private int position;
+        private @Nullable Exception problem;
+
+        Receiver(ObjIntConsumer<StructLike> each) {
+            this.each = each;
+        }
+
+        @Override
+        public byte[] range(long offset, int length) {
+            return fetch(offset, length);
+        }
+
+        @Override
+        public void accept(ByteString rows) {
+            context.keepAlive().run();
+            CodedInputStream in = rows.newCodedInput();
+            try {
+                while (problem == null && !in.isAtEnd()) {
+                    each.accept((StructLike) requireNonNull(RowCodec.read(in)), position++);
+                }
+            } catch (IOException | RuntimeException refused) {
+                problem = refused;
+            }
+        }
     }
 }

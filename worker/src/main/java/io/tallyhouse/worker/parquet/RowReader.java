@@ -15,26 +15,17 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Opens one table's Parquet files, for one job on one thread. */
-public final class RowReader implements AutoCloseable {
+public final class RowReader {
     private static final int FILES_AT_ONCE = 32;
 
-    private final ObjectStore store;
     private final TableId table;
-    private final TableLayout layout;
-    private final Understudies understudies;
-    private final PageCodecs codecs = new PageCodecs();
-    private final Decoders decoders;
-    private final Runnable keepAlive;
+    private final RowFile.Context context;
 
     /** @param keepAlive is called every few milliseconds of reading */
     public RowReader(
-            ObjectStore store, TableId table, TableLayout layout, Understudies understudies, Runnable keepAlive) {
-        this.layout = layout;
-        this.understudies = understudies;
-        this.store = store;
+            ObjectStore store, TableId table, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {
         this.table = table;
-        this.decoders = new Decoders(layout);
-        this.keepAlive = keepAlive;
+        this.context = new RowFile.Context(store, layout, readers, keepAlive);
     }
 
     /** In order. Several are fetched at once, as a tiny file costs mostly round trips. */
@@ -43,9 +34,10 @@ public final class RowReader implements AutoCloseable {
     }
 
     private List<RowFile> fetch(List<FileEntry> files) {
-        List<Optional<StoredObject>> objects = store.statAll(files.stream()
-                .map(file -> TablePaths.key(table, file.getPath()))
-                .toList());
+        List<Optional<StoredObject>> objects = context.store()
+                .statAll(files.stream()
+                        .map(file -> TablePaths.key(table, file.getPath()))
+                        .toList());
         return IntStream.range(0, files.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, index -> open(files.get(index), objects.get(index))))
@@ -55,16 +47,6 @@ public final class RowReader implements AutoCloseable {
     private RowFile open(FileEntry file, Optional<StoredObject> found) {
         StoredObject object = found.filter(stored -> stored.writeId() == file.getWriteId())
                 .orElseThrow(() -> Failure.NOT_FOUND.because("the store does not have " + file.getPath()));
-        StoreInput input = StoreInput.open(store, object);
-        return new RowFile(
-                file,
-                layout,
-                new ParquetRows(file, input, codecs, decoders, keepAlive),
-                rehearsal -> understudies.rehearse(layout, rehearsal, input, keepAlive));
-    }
-
-    @Override
-    public void close() {
-        codecs.close();
+        return new RowFile(context, file, object);
     }
 }

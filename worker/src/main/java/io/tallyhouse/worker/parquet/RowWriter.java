@@ -4,6 +4,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URL;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.iceberg.MetricsConfig;
@@ -15,6 +16,7 @@ import org.apache.iceberg.data.parquet.InternalWriter;
 import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.parquet.Parquet;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows as a {@link RowFile} gives them, with field ids and statistics. One that is never finished stores nothing. */
 public final class RowWriter {
@@ -25,11 +27,22 @@ public final class RowWriter {
             TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "10",
             TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "32");
 
+    /** Iceberg gives each file a new Hadoop configuration, which would parse all of Hadoop's defaults if it found them. */
+    private static final ClassLoader WITHOUT_RESOURCES = new ClassLoader(RowWriter.class.getClassLoader()) {
+        @Override
+        public @Nullable URL getResource(String name) {
+            return null;
+        }
+    };
+
     private final OutputFile file;
     private final FileAppender<StructLike> appender;
 
     public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics) {
         this.file = file;
+        Thread thread = Thread.currentThread();
+        ClassLoader usual = thread.getContextClassLoader();
+        thread.setContextClassLoader(WITHOUT_RESOURCES);
         try {
             this.appender = Parquet.write(file)
                     .schema(schema)
@@ -39,6 +52,8 @@ public final class RowWriter {
                     .build();
         } catch (IOException problem) {
             throw unavailable(problem);
+        } finally {
+            thread.setContextClassLoader(usual);
         }
     }
 

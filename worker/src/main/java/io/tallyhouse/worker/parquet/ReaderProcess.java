@@ -1,27 +1,36 @@
 package io.tallyhouse.worker.parquet;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.worker.parquet.proto.Cue;
-import io.tallyhouse.worker.parquet.proto.Rehearsal;
+import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** The worker's end of one {@link UnderstudyMain} process. One thread uses it at a time. */
-final class Understudy {
+/** The worker's end of one {@link ReaderMain} process. One thread uses it at a time. */
+final class ReaderProcess {
+    /** Gives a reading its bytes, and takes its rows. */
+    interface Caller {
+        byte[] range(long offset, int length);
+
+        /** Called at each sign of life, with or without rows. */
+        void accept(ByteString rows);
+    }
+
     private final Process process;
     private @Nullable TableLayout layout;
-    private boolean midRehearsal;
+    private boolean midReading;
 
-    private Understudy(Process process) {
+    private ReaderProcess(Process process) {
         this.process = process;
     }
 
-    static Understudy start(long heapBytes) {
+    static ReaderProcess start(long heapBytes) {
         ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms48m",
@@ -36,15 +45,15 @@ final class Understudy {
                         "-XX:+SuppressFatalErrorMessage",
                         "--enable-native-access=ALL-UNNAMED",
                         "--sun-misc-unsafe-memory-access=allow",
-                        UnderstudyMain.class.getName())
+                        ReaderMain.class.getName())
                 .redirectError(ProcessBuilder.Redirect.DISCARD);
         // It handles tenants' bytes, so it gets none of the node's secrets.
         builder.environment().clear();
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         try {
-            Understudy understudy = new Understudy(builder.start());
-            understudy.nextCue();
-            return understudy;
+            ReaderProcess reader = new ReaderProcess(builder.start());
+            reader.nextCue();
+            return reader;
         } catch (IOException problem) {
             throw Failure.UNAVAILABLE.because(
                     "cannot start a process to read Parquet: " + problem.getMessage(), problem);
@@ -52,7 +61,7 @@ final class Understudy {
     }
 
     boolean isReady() {
-        return !midRehearsal && process.isAlive();
+        return !midReading && process.isAlive();
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing wide layouts would cost as much as sending one.
@@ -60,47 +69,45 @@ final class Understudy {
         return layout == wanted;
     }
 
-    void rehearse(TableLayout wanted, Rehearsal.Builder rehearsal, StoreInput input, Runnable keepAlive) {
+    Cue read(TableLayout wanted, ReadRequest.Builder request, Caller caller) {
         if (!knows(wanted)) {
-            Rehearsal.Layout.Builder parts = rehearsal
-                    .getLayoutBuilder()
+            ReadRequest.Layout.Builder parts = request.getLayoutBuilder()
                     .setDefinition(wanted.definition())
                     .addParts(Definitions.part(wanted.schema()));
             wanted.specs().values().forEach(spec -> parts.addParts(Definitions.part(spec)));
             layout = wanted;
         }
-        midRehearsal = true;
-        String problem;
+        midReading = true;
+        Cue last;
         try {
-            problem = converse(rehearsal.build(), input, keepAlive);
-            midRehearsal = false;
+            last = converse(request.build(), caller);
+            midReading = false;
         } catch (IOException died) {
-            problem = "reading it took over the memory allowed, or crashed";
+            throw new UnreadableFileException(request.getFile(), "reading it took over the memory allowed, or crashed");
         }
-        if (!problem.isEmpty()) {
-            throw new UnreadableFileException(rehearsal.getFile(), problem);
+        if (!last.getProblem().isEmpty()) {
+            throw new UnreadableFileException(request.getFile(), last.getProblem());
         }
+        return last;
     }
 
     void end() {
         process.destroy();
     }
 
-    private String converse(Rehearsal rehearsal, StoreInput input, Runnable keepAlive) throws IOException {
+    private Cue converse(ReadRequest request, Caller caller) throws IOException {
         OutputStream out = process.getOutputStream();
-        rehearsal.writeDelimitedTo(out);
+        request.writeDelimitedTo(out);
         while (true) {
             out.flush();
             Cue cue = nextCue();
-            keepAlive.run();
+            caller.accept(cue.getRows());
             if (cue.hasProblem()) {
-                return cue.getProblem();
+                return cue;
             }
             if (cue.hasWanted()) {
-                byte[] range = new byte[cue.getWanted().getLength()];
-                input.seek(cue.getWanted().getOffset());
-                input.readFully(range);
-                out.write(range);
+                out.write(caller.range(
+                        cue.getWanted().getOffset(), cue.getWanted().getLength()));
             }
         }
     }
