@@ -43,7 +43,7 @@ class LayeringTest {
                             "gateway",
                             "client",
                             "worker")),
-            entry("bench", List.of("client", "node")));
+            entry("bench", List.of("transport", "replication", "cluster", "catalog", "client", "node")));
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

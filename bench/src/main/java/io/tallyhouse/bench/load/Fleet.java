@@ -17,7 +17,17 @@ import org.apache.iceberg.catalog.TableIdentifier;
 public record Fleet(List<Tenant> tenants, List<Member> tables) {
     private static final Namespace NAMESPACE = Namespace.of("events");
 
-    public record Member(Tenant tenant, Table table, int shard, String commitPath) {}
+    public record Member(Tenant tenant, Table table, int shard, String commitPath) {
+        public static Member of(Tenant tenant, Table table) {
+            // Fetched now, so that the first upload is like any other.
+            table.storage().keys();
+            TableIdentifier name = table.name();
+            Route commits = Route.ROOT.to(
+                    "v1", tenant.name(), "namespaces", name.namespace().toString(), "tables", name.name(), "commits");
+            return new Member(
+                    tenant, table, TableId.fromUuid(table.uuid()).orElseThrow().shard(), commits.path());
+        }
+    }
 
     public static Fleet create(Target target, Workload workload, Map<String, String> tableProperties) {
         List<Tenant> tenants =
@@ -40,14 +50,9 @@ public record Fleet(List<Tenant> tenants, List<Member> tables) {
 
     private static Member createTable(Tenant tenant, String name, int columns, Map<String, String> properties) {
         Schema schema = EventFile.schema(columns);
-        Table table =
-                tenant.createTable(TableIdentifier.of(NAMESPACE, name), schema, EventFile.spec(schema), properties);
-        // Fetched now, so that the first upload is like any other.
-        table.storage().keys();
-        Route commits =
-                Route.ROOT.to("v1", tenant.name(), "namespaces", NAMESPACE.toString(), "tables", name, "commits");
-        return new Member(
-                tenant, table, TableId.fromUuid(table.uuid()).orElseThrow().shard(), commits.path());
+        return Member.of(
+                tenant,
+                tenant.createTable(TableIdentifier.of(NAMESPACE, name), schema, EventFile.spec(schema), properties));
     }
 
     /** The busiest tables have the lowest numbers; the last few make sure that each tenant has one. */

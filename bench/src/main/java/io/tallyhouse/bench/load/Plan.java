@@ -17,10 +17,18 @@ public final class Plan {
 
     private final Workload workload;
     private final List<Entry> commits = new ArrayList<>();
+    private final int firstFile;
+    private final int firstDay;
     private int files;
 
     public Plan(Workload workload) {
+        this(workload, 0, 0);
+    }
+
+    private Plan(Workload workload, int firstFile, int firstDay) {
         this.workload = workload;
+        this.firstFile = firstFile;
+        this.firstDay = firstDay;
         SplittableRandom random = new SplittableRandom(workload.seed());
         Zipf tables = new Zipf(workload.tables(), workload.skew());
         long tickNanos = Math.max(1, TimeUnit.MILLISECONDS.toNanos(workload.tickMs()));
@@ -28,9 +36,24 @@ public final class Plan {
             int count = random.nextDouble() < workload.largeShare()
                     ? Workload.LARGE_COMMIT_FILES
                     : workload.filesPerCommit();
-            commits.add(new Entry((long) nanos / tickNanos * tickNanos, tables.draw(random), files, count));
+            commits.add(new Entry((long) nanos / tickNanos * tickNanos, tables.draw(random), firstFile + files, count));
             files += count;
         }
+    }
+
+    /** The same commits again, with other files in later partitions, for the same tables. */
+    public Plan next() {
+        int days = Math.ceilDiv(workload.warmUpSeconds() + workload.seconds(), workload.daySeconds());
+        return new Plan(workload, Math.addExact(firstFile, files), firstDay + days);
+    }
+
+    public int firstFile() {
+        return firstFile;
+    }
+
+    /** No event in its files is earlier. */
+    public long startMicros() {
+        return startOfDayMicros(firstDay);
     }
 
     public Workload workload() {
@@ -54,7 +77,7 @@ public final class Plan {
         double days = commit.dueNanos() / 1e9 / workload.daySeconds();
         return new EventFile(
                 commit.firstFile() + ordinal,
-                startOfDayMicros(0) + (long) (days * dayMicros),
+                startMicros() + (long) (days * dayMicros),
                 workload.columnsOf(commit.table()),
                 workload.rowsPerFile());
     }

@@ -10,6 +10,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public final class Target implements AutoCloseable {
     private final Driver driver = new Driver();
     private final String tenantPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicInteger tenantsNamed = new AtomicInteger();
-    private final List<String> tenants = Collections.synchronizedList(new ArrayList<>());
+    private final List<TenantCredentials> tenants = Collections.synchronizedList(new ArrayList<>());
 
     private Target(List<URI> urls, String adminToken, PrintWriter progress, @Nullable ScratchCluster own) {
         this.urls = urls;
@@ -70,8 +72,22 @@ public final class Target implements AutoCloseable {
 
     public Tenant createTenant() {
         TenantCredentials credentials = admin().createTenant(tenantPrefix + tenantsNamed.getAndIncrement());
-        tenants.add(credentials.name());
+        tenants.add(credentials);
+        return signIn(credentials);
+    }
+
+    public Tenant signIn(TenantCredentials credentials) {
         return house.tenant(credentials);
+    }
+
+    /** Of the tenants that this run has made, oldest first. */
+    public List<TenantCredentials> credentials() {
+        return List.copyOf(tenants);
+    }
+
+    public LocalCluster ownCluster() {
+        return Objects.requireNonNull(own, "the cluster is not the benchmark's own")
+                .nodes();
     }
 
     /** The metrics of the nodes that answer. */
@@ -101,7 +117,7 @@ public final class Target implements AutoCloseable {
                         tenants.size(),
                         Parallel.callers(),
                         progress,
-                        index -> admin().deleteTenant(tenants.get(index)));
+                        index -> admin().deleteTenant(tenants.get(index).name()));
             }
         }
     }

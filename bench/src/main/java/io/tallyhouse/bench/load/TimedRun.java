@@ -16,7 +16,10 @@ public record TimedRun(
     public static TimedRun prepare(
             Target target, Workload workload, Map<String, String> tableProperties, Writers.Style style) {
         Plan plan = new Plan(workload);
-        Fleet fleet = Fleet.create(target, workload, tableProperties);
+        return prepare(target, Fleet.create(target, workload, tableProperties), plan, style);
+    }
+
+    public static TimedRun prepare(Target target, Fleet fleet, Plan plan, Writers.Style style) {
         Writers writers = new Writers(target, fleet, plan, style);
         long startNanos = System.nanoTime();
         writers.prepare();

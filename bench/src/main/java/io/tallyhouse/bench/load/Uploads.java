@@ -23,30 +23,32 @@ final class Uploads {
     private static final Duration PAUSE = Duration.ofMillis(250);
 
     private final Driver driver;
+    private final int firstFile;
     private final int[] sizeBytes;
     private final @Nullable String[] receipts;
     private final boolean keepsReceipts;
 
     Uploads(Driver driver, Plan plan, boolean keepsReceipts) {
         this.driver = driver;
+        this.firstFile = plan.firstFile();
         this.sizeBytes = new int[plan.files()];
         this.receipts = new String[plan.files()];
         this.keepsReceipts = keepsReceipts;
     }
 
     int sizeBytes(EventFile file) {
-        return sizeBytes[file.serial()];
+        return sizeBytes[file.serial() - firstFile];
     }
 
     @Nullable
     String receipt(EventFile file) {
-        return receipts[file.serial()];
+        return receipts[file.serial() - firstFile];
     }
 
     /** One attempt. It builds and signs on the calling thread, which should not be one of the driver's. */
     CompletableFuture<Reply> start(Table table, EventFile file) {
         byte[] content = file.parquet();
-        sizeBytes[file.serial()] = content.length;
+        sizeBytes[file.serial() - firstFile] = content.length;
         StorageKeys keys = table.storage().keys();
         URI endpoint = keys.endpoints()
                 .get(ThreadLocalRandom.current().nextInt(keys.endpoints().size()));
@@ -59,7 +61,7 @@ final class Uploads {
                 .forEach((name, values) -> request.header(name, values.getFirst()));
         return driver.send(endpoint, () -> request.body(content)).thenApply(reply -> {
             if (keepsReceipts) {
-                receipts[file.serial()] = reply.receipt();
+                receipts[file.serial() - firstFile] = reply.receipt();
             }
             return reply;
         });

@@ -138,7 +138,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Drops what a node that is down keeps in the machine's memory, as a reboot would. */
     public static void forgetMarks(ClusterFile.Entry node) throws IOException {
-        Path data = Path.of(node.dir());
+        forgetMarks(Path.of(node.dir()));
+    }
+
+    public static void forgetMarks(Path data) throws IOException {
         if (Files.exists(data)) {
             try (Stream<Path> tree = Files.walk(data, MARKED_DEPTH)) {
                 for (Path directory : tree.filter(Files::isDirectory).toList()) {

@@ -1,0 +1,149 @@
+package io.tallyhouse.bench;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.base.Preconditions;
+import io.tallyhouse.bench.load.RunClock;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.TimedRun;
+import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.bench.load.WriterReport;
+import io.tallyhouse.bench.load.Writers;
+import io.tallyhouse.bench.scale.CatalogPeer;
+import io.tallyhouse.bench.scale.Census;
+import io.tallyhouse.bench.scale.Growth;
+import io.tallyhouse.bench.scale.IdleTables;
+import io.tallyhouse.bench.scale.LargestTable;
+import io.tallyhouse.bench.scale.ScaleResults;
+import io.tallyhouse.bench.scale.Size;
+import io.tallyhouse.bench.scale.Stage;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "scale",
+        sortOptions = false,
+        description = {
+            "Time the load of `bench commit` in an otherwise empty catalog, grow the catalog, and time the same tables again.",
+            "Full size is 4,000 tenants, 300,000 tables, 20 million snapshots and live files, and 1 million dropped tables. It runs only on a cluster of its own."
+        },
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  tallyhouse bench scale --factor 0.1 --json scale.json",
+            "  tallyhouse bench scale --steps 4 --largest-table"
+        })
+final class ScaleBench extends Benchmark {
+    private static final Writers.Style STYLE = new Writers.Style(false, false);
+
+    @Option(names = "--factor", paramLabel = "X", description = "Grow to this many times full size (default: 1).")
+    double factor = 1;
+
+    @Option(
+            names = "--steps",
+            paramLabel = "N",
+            description = "Grow in this many equal steps, with a timed run after each (default: 1).")
+    int steps = 1;
+
+    @Option(
+            names = "--largest-table",
+            description = "Afterwards, time one table of X times 10 million files and 1 million snapshots.")
+    boolean largestTable;
+
+    @Option(
+            names = "--rehearsals",
+            paramLabel = "N",
+            description = "Unreported runs first, so that the empty catalog's is as warm as the others (default: 1).")
+    int rehearsals = 1;
+
+    @Mixin
+    LoadOptions load;
+
+    record ScaleReport(@JsonUnwrapped ScaleResults results) implements Report {
+        @Override
+        public boolean passed() {
+            return results.passed();
+        }
+
+        @Override
+        public void print(PrintWriter out) {
+            results.print(out);
+        }
+    }
+
+    @Override
+    Workload workload() {
+        Preconditions.checkArgument(!given.isGiven(), "this benchmark runs only on a cluster of its own");
+        Preconditions.checkArgument(
+                steps > 0 && rehearsals >= 0, "steps must be positive, and rehearsals cannot be negative");
+        var _ = Size.times(factor);
+        CommitBench peak = new CommitBench();
+        peak.load = load;
+        return peak.workload();
+    }
+
+    @Override
+    Report run(Target target, Workload workload) throws InterruptedException {
+        try (CatalogPeer peer =
+                new CatalogPeer(target.ownCluster(), target.admin().cluster().shards())) {
+            return new ScaleReport(measure(target, peer, workload));
+        } catch (IOException failed) {
+            throw new UncheckedIOException(failed);
+        }
+    }
+
+    private ScaleResults measure(Target target, CatalogPeer peer, Workload workload)
+            throws IOException, InterruptedException {
+        TimedRun run = TimedRun.prepare(target, workload, Map.of(), STYLE);
+        for (int rehearsal = 0; rehearsal < rehearsals; rehearsal++) {
+            WriterReport.line(
+                    target.progress(),
+                    "Rehearsed",
+                    run.measure(RunClock.startingSoon(workload)).commit());
+            run = again(run);
+        }
+        Growth growth = new Growth(target, peer, Size.times(factor).tenants());
+        Census census = Census.settled(target, growth.size(), workload.tables());
+        List<Stage> stages = new ArrayList<>();
+        stages.add(Stage.of(0, growth.size(), census, run, run.measure(RunClock.startingSoon(workload))));
+
+        long bytesBefore =
+                Census.settled(target, growth.size(), workload.tables()).bytesPerCopy();
+        IdleTables idle = IdleTables.seed(target, growth, workload, Size.times(factor / steps));
+        CompletableFuture<Void> idleCommits = CompletableFuture.completedFuture(null);
+        long bytesOfTables = 0;
+        for (int step = 1; step <= steps; step++) {
+            double reached = factor * step / steps;
+            growth.addTablesUpTo(Size.times(reached).tables());
+            bytesOfTables +=
+                    Census.settled(target, growth.size(), workload.tables()).bytesPerCopy() - bytesBefore;
+            growth.addDroppedTablesUpTo(Size.times(reached).droppedTables());
+
+            run = again(run);
+            census = Census.settled(target, growth.size(), workload.tables());
+            RunClock clock = RunClock.startingSoon(workload);
+            if (step == steps) {
+                idleCommits = idle.commitBeside(workload, clock);
+            }
+            WriterReport writers = run.measure(clock);
+            stages.add(Stage.of(reached, growth.size(), census, run, writers));
+            bytesBefore =
+                    Census.settled(target, growth.size(), workload.tables()).bytesPerCopy();
+        }
+        return ScaleResults.of(
+                ScaleResults.Seeding.of(growth, bytesOfTables),
+                stages,
+                idle.result(idleCommits),
+                largestTable ? LargestTable.measure(target, growth, workload, factor) : null);
+    }
+
+    private static TimedRun again(TimedRun run) {
+        return TimedRun.prepare(run.target(), run.fleet(), run.plan().next(), STYLE);
+    }
+}

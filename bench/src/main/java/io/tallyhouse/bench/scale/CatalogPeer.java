@@ -1,0 +1,67 @@
+package io.tallyhouse.bench.scale;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.cluster.ClusterNode;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.node.local.LocalCluster;
+import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.transport.NettyTransport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The benchmark as one more peer of its own cluster, whose secret it holds. It has no replicas, and sends the shards
+ * what a gateway would.
+ */
+public final class CatalogPeer implements AutoCloseable {
+    private static final String ID = "seeder";
+
+    private final Path directory;
+    private final NettyTransport transport;
+    private final ReplicationService replication;
+    private final Catalog catalog;
+    private final Home home;
+
+    public CatalogPeer(LocalCluster cluster, List<ClusterStatus.Shard> shards) throws IOException {
+        ClusterFile.Entry node = cluster.nodes().getFirst();
+        NodeConfig config = NodeConfig.read(Path.of(node.dir() + ".properties"));
+        directory = Files.createDirectories(config.directory().resolveSibling(ID));
+        transport = new NettyTransport(ID, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), config.secret());
+        transport.setPeers(
+                config.members().stream().collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress)));
+        replication = ReplicationService.start(directory, transport, config.settings(), new SimpleMeterRegistry());
+        shards.forEach(shard -> replication.replicas().route(shard.id(), shard.replicas()));
+        TableShards tables = new TableShards(
+                replication.groups(), shards::size, new ImaginedStore(InstantSource.system()), config.settings());
+        catalog = tables.catalog();
+        home = Home.start(
+                replication.groups(), tables.lifecycle(), catalog.shards(), _ -> Long.MAX_VALUE, config.settings());
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    Home home() {
+        return home;
+    }
+
+    @Override
+    public void close() throws IOException {
+        home.close();
+        replication.close();
+        transport.close();
+        LocalCluster.forgetMarks(directory);
+    }
+}

@@ -1,0 +1,72 @@
+package io.tallyhouse.bench.scale;
+
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
+import io.tallyhouse.bench.load.Metrics;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.node.local.LocalCluster;
+import java.io.File;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+
+/**
+ * The catalog's size as the nodes report it.
+ *
+ * @param bytesPerCopy rows on disk, which leaves out the log and what is still in write buffers
+ * @param tablesWithUpkeepDue how much maintenance is waiting
+ */
+public record Census(
+        long tables, long droppedTables, long snapshots, long liveFiles, long bytesPerCopy, long tablesWithUpkeepDue) {
+    private static final Duration POLL = Duration.ofSeconds(3);
+    private static final Duration SETTLE_LIMIT = Duration.ofMinutes(2);
+
+    /** Waits a while for the gauges to show what was seeded, and for the shards to finish tidying after it. */
+    public static Census settled(Target target, Size seeded, int busyTables) throws InterruptedException {
+        int copies = target.admin().cluster().shards().getFirst().replicas().size();
+        Instant deadline = Instant.now().plus(SETTLE_LIMIT);
+        while (true) {
+            Thread.sleep(POLL);
+            Metrics metrics = target.metrics();
+            Census census = new Census(
+                    (long) metrics.sum("tallyhouse_catalog_tables"),
+                    (long) metrics.sum("tallyhouse_catalog_dropped_tables"),
+                    (long) metrics.sum("tallyhouse_catalog_retained_snapshots"),
+                    (long) metrics.sum("tallyhouse_catalog_live_files"),
+                    rowBytesOnDisk(target.ownCluster()) / copies,
+                    (long) metrics.sum("tallyhouse_backlog_tables"));
+            boolean tidy = metrics.sum("tallyhouse_backlog_tables", "chore=\"tidy\"") == 0;
+            if ((tidy && census.holds(seeded, busyTables)) || Instant.now().isAfter(deadline)) {
+                return census;
+            }
+        }
+    }
+
+    /** The busy tables' snapshots and files come and go with maintenance, so those counts have only a floor. */
+    public boolean holds(Size seeded, int busyTables) {
+        return tables == (long) busyTables + seeded.tables()
+                && droppedTables == seeded.droppedTables()
+                && Math.min(snapshots, liveFiles) >= seeded.snapshots();
+    }
+
+    /** A file that RocksDB deletes meanwhile counts as empty. */
+    private static long rowBytesOnDisk(LocalCluster cluster) {
+        return cluster.nodes().stream()
+                .flatMap(node -> Streams.stream(Files.fileTraverser().breadthFirst(new File(node.dir(), "replicas"))))
+                .filter(file -> file.getName().endsWith(".sst"))
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "%,d tables, %,d dropped, %,d snapshots, %,d live files; %,d MB a copy on disk",
+                tables,
+                droppedTables,
+                snapshots,
+                liveFiles,
+                bytesPerCopy >> 20);
+    }
+}

@@ -1,0 +1,69 @@
+package io.tallyhouse.bench.scale;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.base.CharMatcher;
+import io.tallyhouse.bench.load.TimedRun;
+import io.tallyhouse.bench.load.Verdict;
+import io.tallyhouse.bench.load.WriterReport;
+import io.tallyhouse.node.local.ClusterFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One timed run, and the catalog that it met.
+ *
+ * @param factor how much had been seeded, as a share of full size
+ * @param residentBytes of each node, after the run
+ */
+public record Stage(
+        double factor,
+        Census census,
+        boolean censusMatches,
+        @JsonUnwrapped WriterReport writers,
+        List<Long> residentBytes,
+        Verdict check) {
+
+    /** Call once the run has been measured. */
+    public static Stage of(double factor, Size seeded, Census census, TimedRun run, WriterReport writers)
+            throws IOException {
+        WriterReport.line(run.target().progress(), "Timed", writers.commit());
+        List<Long> residentBytes = new ArrayList<>();
+        for (ClusterFile.Entry node : run.target().ownCluster().nodes()) {
+            residentBytes.add(residentBytesOf(node.pid()));
+        }
+        return new Stage(
+                factor,
+                census,
+                census.holds(seeded, run.fleet().tables().size()),
+                writers,
+                residentBytes,
+                run.check(run.plan().startMicros()));
+    }
+
+    boolean passed() {
+        return censusMatches && check.passed();
+    }
+
+    void print(PrintWriter out) {
+        out.printf(Locale.ROOT, "%nAt %.3f times full size%n", factor);
+        WriterReport.line(out, "catalog", census + (censusMatches ? "" : "; FAILED, as that is not what was seeded"));
+        writers.print(out);
+        WriterReport.line(
+                out,
+                "resident MB",
+                residentBytes.stream().map(bytes -> bytes >> 20).toList());
+        WriterReport.line(out, "check", check);
+    }
+
+    private static long residentBytesOf(long pid) throws IOException {
+        return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+                .filter(line -> line.startsWith("VmRSS:"))
+                .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
+                .sum();
+    }
+}

@@ -1,0 +1,42 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.http.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScaleBenchIT {
+    @Test
+    void theCatalogGrowsAsSeededAndEveryRunIsChecked(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+
+        Run.of(
+                        "bench scale --factor 0.0002 --largest-table --rehearsals 0 --rate 50 --seconds 2 --warm-up 0",
+                        "--tables",
+                        "10",
+                        "--scratch",
+                        directory,
+                        "--json",
+                        file)
+                .lines();
+
+        JsonNode report = Json.read(Files.readAllBytes(file));
+        JsonNode empty = report.at("/stages/0");
+        JsonNode grown = report.at("/stages/1");
+        long firstRun = empty.at("/check/acknowledged").asLong();
+        assertThat(report.at("/passed").asBoolean()).isTrue();
+        assertThat(empty.at("/census/tables").asLong()).isEqualTo(10);
+        assertThat(grown.at("/census/tables").asLong()).isEqualTo(10 + 60);
+        assertThat(grown.at("/census/dropped-tables").asLong()).isEqualTo(200);
+        assertThat(grown.at("/census/snapshots").asLong()).isGreaterThanOrEqualTo(4_000 + firstRun);
+        assertThat(grown.at("/check/acknowledged").asLong()).isPositive();
+        assertThat(grown.at("/resident-bytes/2").asLong()).isPositive();
+        assertThat(report.at("/idle-tables/first-commit/count").asLong()).isPositive();
+        assertThat(report.at("/largest-table/listed-files").asLong()).isEqualTo(2_000);
+    }
+}
