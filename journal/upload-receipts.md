@@ -19,9 +19,25 @@ Stock clients know nothing of it, so the look-up stays for files without one.
 
 ## Measurements
 
-CPU time from throwaway loops, on a 32-core machine with a load average of 130 to 200. The first three rows are medians
-of nine rounds of 40,000 on one thread. The look-ups ran at 10,000 a second between three store nodes in one process,
-and count the whole process; an empty thread at that rate cost 63 µs.
+`bench commit` against `bench commit --no-receipts`, at 10,000 commits a second for 11 s over 6,000 tables, with compaction
+on. One run each, on a 32-core virtual machine with no other work of its own.
+
+| | receipts | look-ups |
+|---|---|---|
+| CPU a commit, all nodes | 1,393 µs | 1,676 µs |
+| cores a node in request threads | 0.78 | 1.32 |
+| in transport threads | 0.32 | 0.55 |
+| in the store's index threads | under 0.09 | 0.16 |
+| wake-ups of request threads a second, a node | 6,000 | 16,000 |
+| p50, p99 | 9.3, 28.7 ms | 5.4, 19.1 ms |
+| cores that the host took away meanwhile | 6.1 | 1.0 |
+
+Receipts used 17% less CPU, but part of that is the host's doing: stalls make batches larger, and so cheaper. Their latency
+was worse, in the run from which six times as much was taken. This pair does not show what receipts do to latency.
+
+The rest is CPU time from throwaway loops, on that machine under a load average of 130 to 200. The first three rows are
+medians of nine rounds of 40,000 on one thread. The look-ups ran at 10,000 a second between three store nodes in one
+process, and count the whole process; an empty thread at that rate cost 63 µs.
 
 | | microseconds |
 |---|---|
@@ -32,8 +48,8 @@ and count the whole process; an empty thread at that rate cost 63 µs.
 | an empty call to another node, beside them | 176 and 186 |
 
 So most of a look-up is the price of any call. Its own largest cost seemed to be the timer that asks a third node after
-2 ms: over five rounds of 5 s, run side by side, a look-up averaged 136 µs with the timer and 125 without. We built timers shared by all
-look-ups of one millisecond, measured 134, and threw them away.
+2 ms: over five rounds of 5 s, run side by side, a look-up averaged 136 µs with the timer and 125 without. We built
+timers shared by all look-ups of one millisecond, measured 134, and threw them away.
 
 The gateway's own work on a commit, from the request's head to the encoded command, took 23 to 32 µs, with 35 KB
 allocated. Reading the JSON and its statistics is half of that, and nothing else stands out.
