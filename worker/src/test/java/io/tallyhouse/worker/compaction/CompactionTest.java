@@ -11,6 +11,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.Upkeep.Chore;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.TestWorker;
 import io.tallyhouse.worker.Warehouse;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,30 @@ class CompactionTest {
         warehouse.maintain();
         assertThat(turns).hasValue(0);
         assertThat(table.head().getCompactedThrough()).isEqualTo(71);
+    }
+
+    @Test
+    void servesTheTableFurthestBehindFirstButNotForEver() {
+        TestTable longDue = warehouse.createTable(Map.of());
+        TestTable furthestBehind = warehouse.createTable(Map.of());
+        warehouse.advance(Duration.ofHours(1));
+        appendAtOnce(longDue, 64);
+        warehouse.advance(Duration.ofMinutes(1));
+        appendAtOnce(table, 64);
+        warehouse.advance(Duration.ofSeconds(1));
+        appendAtOnce(furthestBehind, 1000);
+
+        assertThat(warehouse.catalog.upkeep().claim(Warehouse.SHARD, Chore.COMPACT, 3, TestWorker.LEASE))
+                .containsExactly(longDue.id, furthestBehind.id, table.id);
+    }
+
+    private static void appendAtOnce(TestTable to, int files) {
+        to.commit(
+                Operation.APPEND,
+                Stream.generate(() -> to.writer.bytes(new byte[1], 1))
+                        .limit(files)
+                        .toList(),
+                List.of());
     }
 
     @Test

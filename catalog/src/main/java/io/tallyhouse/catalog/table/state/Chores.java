@@ -12,6 +12,11 @@ final class Chores {
     private static final int FILES_PER_COMPACTION = 64;
     private static final long FEW_FILES_WAIT_MS = Duration.ofMinutes(15).toMillis();
 
+    /** A table with more files waiting counts as due for longer, so it goes first. The limit keeps others from starving. */
+    private static final long HEAD_START_MS_PER_COMPACTION = 5_000;
+
+    private static final long MAX_HEAD_START_MS = 30_000;
+
     private Chores() {}
 
     /** The chore stays in its queue, due when the lease ends, so a worker's death loses nothing. */
@@ -43,7 +48,10 @@ final class Chores {
         } else if (row.getUncompactedFiles() > 0
                 && !row.getCompacting()
                 && table.head().getState() == TableState.LIVE) {
-            long waitMs = row.getUncompactedFiles() >= FILES_PER_COMPACTION ? 0 : FEW_FILES_WAIT_MS;
+            long compactions = row.getUncompactedFiles() / FILES_PER_COMPACTION;
+            long waitMs = compactions == 0
+                    ? FEW_FILES_WAIT_MS
+                    : -Math.min(MAX_HEAD_START_MS, compactions * HEAD_START_MS_PER_COMPACTION);
             row.setCompactDueMs(DueQueues.sooner(row.getCompactDueMs(), table.now.logTimeMs() + waitMs));
         }
     }
