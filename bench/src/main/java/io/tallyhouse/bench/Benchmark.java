@@ -70,6 +70,11 @@ abstract class Benchmark implements Callable<Integer> {
         return Map.of();
     }
 
+    /** For the nodes of its own cluster. */
+    List<String> jvmOptions() {
+        return List.of();
+    }
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
         Workload workload = workload();
@@ -111,7 +116,7 @@ abstract class Benchmark implements Callable<Integer> {
         }
         defaultSettings().forEach(settings::putIfAbsent);
         progress.printf("Starting %d nodes under %s%n", nodes, scratch);
-        return Target.own(ScratchCluster.start(scratch, nodes, settings, List.of()), progress);
+        return Target.own(ScratchCluster.start(scratch, nodes, settings, jvmOptions()), progress);
     }
 
     private ObjectNode setup(Target target) throws IOException {

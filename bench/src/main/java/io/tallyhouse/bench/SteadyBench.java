@@ -118,6 +118,12 @@ final class SteadyBench extends Benchmark {
                 Integer.toString(retentionSeconds / 4));
     }
 
+    /** The live heap is known only after a major collection, and left alone a node may have none for minutes. */
+    @Override
+    List<String> jvmOptions() {
+        return List.of("-XX:ZCollectionIntervalMajor=" + Math.max(2, retentionSeconds / 3));
+    }
+
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
         Duration retention = Duration.ofSeconds(retentionSeconds);
