@@ -12,8 +12,8 @@ public final class WorkerSettings {
             "maintenance.lease-seconds", 60, "How long failed or interrupted work waits before it is offered again");
     public static final Setting<Integer> COLLECTION_RATE =
             Setting.count("collection.objects-per-second", 30_000, "The most objects that one worker deletes a second");
-    public static final Setting<Integer> COMPACTION_THREADS = Setting.count(
-            "compaction.threads", 4, "How many tables one worker compacts at once, each with a child process");
+    public static final Setting<Integer> COMPACTION_THREADS =
+            Setting.count("compaction.threads", 4, "How many tables one worker compacts at once");
     public static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
             "compaction.target-file-bytes", 128L << 20, "The size to merge towards; a file of half of it is full");
     public static final Setting<Duration> QUIET = Setting.seconds(

@@ -55,7 +55,7 @@ final class EqualityDeleteTidier {
         for (List<FileEntry> inputs : plan(quiet, remove)) {
             List<Integer> ids = inputs.getFirst().getEqualityIdsList();
             Schema columns = TypeUtil.select(job.layout().schema(), Set.copyOf(ids));
-            NewFile output = NewFile.of(job, files.id(), columns);
+            NewFile output = NewFile.of(job, files.id(), columns, inputs);
             if (copy(inputs, columns, output)) {
                 remove.addAll(inputs);
                 if (output.rows() > 0) {

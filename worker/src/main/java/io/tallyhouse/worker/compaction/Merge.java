@@ -32,7 +32,8 @@ record Merge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows delete
             NewFile output = NewFile.of(
                     job,
                     PartitionFiles.partitionOf(inputs.getFirst()),
-                    job.layout().schema());
+                    job.layout().schema(),
+                    inputs);
             if (copy(job, inputs, deleted, output)
                     && (inputs.size() > 1 || !applying(deletes, inputs).isEmpty())) {
                 long expectedRows = inputs.stream()

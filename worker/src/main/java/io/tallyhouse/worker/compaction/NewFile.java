@@ -36,24 +36,33 @@ final class NewFile {
     private final RowWriter writer;
     private long rows;
 
-    private NewFile(Job job, PartitionId partition, Schema schema, MetricsConfig statistics) {
+    private NewFile(Job job, PartitionId partition, Schema schema, MetricsConfig statistics, long expectedRows) {
         job.beginWriting();
         this.job = job;
         this.partition = partition;
         this.file = new TableFileIO(job.context().store(), job.table())
                 .newOutputFile(TablePaths.uri(job.table(), TablePaths.COMPACTED + UUID.randomUUID() + ".parquet"));
-        this.writer = new RowWriter(file, schema, statistics);
+        this.writer = new RowWriter(file, schema, statistics, expectedRows);
     }
 
-    /** For rows of the table's columns, or of some of them. */
-    static NewFile of(Job job, PartitionId partition, Schema schema) {
+    /** For the rows of these inputs, in the table's columns or some of them. */
+    static NewFile of(Job job, PartitionId partition, Schema schema, List<FileEntry> inputs) {
         return new NewFile(
-                job, partition, schema, RowWriter.statistics(job.layout().definition(), schema));
+                job,
+                partition,
+                schema,
+                RowWriter.statistics(job.layout().definition(), schema),
+                inputs.stream().mapToLong(FileEntry::getRecordCount).sum());
     }
 
     static FileEntry positionDeletes(Job job, FileEntry data, RoaringBitmap positions) {
         Schema schema = DeleteSchemaUtil.pathPosSchema();
-        NewFile deletes = new NewFile(job, PartitionFiles.partitionOf(data), schema, MetricsConfig.forPositionDelete());
+        NewFile deletes = new NewFile(
+                job,
+                PartitionFiles.partitionOf(data),
+                schema,
+                MetricsConfig.forPositionDelete(),
+                positions.getLongCardinality());
         String uri = TablePaths.uri(job.table(), data.getPath());
         GenericRecord row = GenericRecord.create(schema);
         row.set(0, ByteBuffer.wrap(uri.getBytes(UTF_8)));

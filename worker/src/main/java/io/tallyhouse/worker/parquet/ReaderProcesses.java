@@ -1,10 +1,13 @@
 package io.tallyhouse.worker.parquet;
 
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.worker.parquet.proto.Cue;
 import io.tallyhouse.worker.parquet.proto.ReadRequest;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,16 @@ public final class ReaderProcesses implements AutoCloseable {
     /** Together their heaps are at most this fraction of ours. */
     private static final int HEAP_DIVISOR = 4;
 
+    /** A new process takes seconds to get up to speed, so waiting this long for a busy one is the better bet. */
+    private static final Duration PATIENCE = Duration.ofMillis(50);
+
+    /** That a process is slow in its first seconds is no reason for another. */
+    private static final Duration WARM_UP = Duration.ofSeconds(5);
+
     private final long heapBytes;
     private final Deque<ReaderProcess> idle = new ArrayDeque<>();
+    private int lent;
+    private long lastStartNanos = System.nanoTime();
     private boolean closed;
 
     /** Starts a process only when one is needed, so there are never more than there are threads. */
@@ -30,11 +41,11 @@ public final class ReaderProcesses implements AutoCloseable {
 
     /** Returns the last cue. Throws {@link UnreadableFileException} if the reading fails, or ends the process that tries it. */
     Cue read(TableLayout layout, ReadRequest.Builder request, ReaderProcess.Caller caller) {
-        ReaderProcess reader = takeIdle(layout);
-        if (reader == null) {
-            reader = ReaderProcess.start(heapBytes);
-        }
+        ReaderProcess reader = borrow(layout);
         try {
+            if (reader == null) {
+                reader = ReaderProcess.start(heapBytes);
+            }
             return reader.read(layout, request, caller);
         } finally {
             putBack(reader);
@@ -48,16 +59,41 @@ public final class ReaderProcesses implements AutoCloseable {
         idle.clear();
     }
 
-    private synchronized @Nullable ReaderProcess takeIdle(TableLayout layout) {
+    /** Null tells the caller to start one. Either way it must call {@link #putBack}. */
+    private synchronized @Nullable ReaderProcess borrow(TableLayout layout) {
+        long sinceNanos = System.nanoTime();
+        while (idle.isEmpty() && lent > 0 && patienceLeftNanos(sinceNanos) > 0) {
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, patienceLeftNanos(sinceNanos));
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+                throw Failure.UNAVAILABLE.because("the worker is stopping");
+            }
+        }
+        lent++;
         idle.removeIf(reader -> !reader.isReady());
+        if (idle.isEmpty()) {
+            lastStartNanos = System.nanoTime();
+            return null;
+        }
         // The last one used is the likeliest to have its code compiled.
         ReaderProcess best =
-                idle.stream().filter(each -> each.knows(layout)).findFirst().orElse(idle.peekFirst());
+                idle.stream().filter(each -> each.knows(layout)).findFirst().orElse(idle.getFirst());
         idle.remove(best);
         return best;
     }
 
-    private synchronized void putBack(ReaderProcess reader) {
+    private long patienceLeftNanos(long sinceNanos) {
+        long nowNanos = System.nanoTime();
+        return Math.max(PATIENCE.toNanos() - (nowNanos - sinceNanos), WARM_UP.toNanos() - (nowNanos - lastStartNanos));
+    }
+
+    private synchronized void putBack(@Nullable ReaderProcess reader) {
+        lent--;
+        notifyAll();
+        if (reader == null) {
+            return;
+        }
         if (closed || !reader.isReady()) {
             reader.end();
         } else {

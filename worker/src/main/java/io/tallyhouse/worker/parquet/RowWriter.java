@@ -16,6 +16,7 @@ import org.apache.iceberg.data.parquet.InternalWriter;
 import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.parquet.hadoop.ParquetOutputFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows as a {@link RowFile} gives them, with field ids and statistics. One that is never finished stores nothing. */
@@ -26,6 +27,9 @@ public final class RowWriter {
             TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(32 << 20),
             TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "10",
             TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "32");
+
+    /** Below this, a dictionary for each column costs much to set up and saves little that compression does not. */
+    private static final long FEWEST_ROWS_FOR_DICTIONARIES = 2048;
 
     /** Iceberg gives each file a new Hadoop configuration, which would parse all of Hadoop's defaults if it found them. */
     private static final ClassLoader WITHOUT_RESOURCES = new ClassLoader(RowWriter.class.getClassLoader()) {
@@ -39,6 +43,11 @@ public final class RowWriter {
     private final FileAppender<StructLike> appender;
 
     public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics) {
+        this(file, schema, statistics, Long.MAX_VALUE);
+    }
+
+    /** @param expectedRows only chooses the encoding */
+    public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics, long expectedRows) {
         this.file = file;
         Thread thread = Thread.currentThread();
         ClassLoader usual = thread.getContextClassLoader();
@@ -47,6 +56,9 @@ public final class RowWriter {
             this.appender = Parquet.write(file)
                     .schema(schema)
                     .setAll(PROPERTIES)
+                    .set(
+                            ParquetOutputFormat.ENABLE_DICTIONARY,
+                            Boolean.toString(expectedRows >= FEWEST_ROWS_FOR_DICTIONARIES))
                     .metricsConfig(statistics)
                     .createWriterFunc((_, columns) -> InternalWriter.createWriter(schema, RawStrings.in(columns)))
                     .build();

@@ -197,6 +197,31 @@ class ForeignFilesTest {
     }
 
     @Test
+    void keepsNoRowOfAFileThatFailsAfterManyHaveBeenCopied() throws Exception {
+        String ids = "FIELD_IDS {id: 1}, COMPRESSION uncompressed, ROW_GROUP_SIZE 10240";
+        String rows = "SELECT %s AS id FROM range(30000)";
+        byte[] good = duckDb(rows.formatted("range"), ids);
+        byte[] lastGroupDamaged = good.clone();
+        Arrays.fill(lastGroupDamaged, good.length / 2, good.length * 9 / 10, (byte) 0xFF);
+        byte[] nullHalfway = duckDb(rows.formatted("nullif(range, 15000)"), ids);
+        List<String> kept = new ArrayList<>();
+        for (byte[] bad : List.of(lastGroupDamaged, nullHalfway)) {
+            table.append(table.writer.bytes(good, 30_000));
+            kept.add(table.append(table.writer.bytes(bad, 30_000)).getPath());
+        }
+        table.append(table.writer.bytes(good, 30_000));
+        settle();
+
+        assertThat(table.livePaths()).hasSize(3).containsAll(kept);
+        table.remove(table.dataFiles().stream()
+                .filter(file -> kept.contains(file.getPath()))
+                .toArray(FileEntry[]::new));
+        assertThat(table.ids())
+                .isEqualTo(
+                        LongStream.range(0, 90_000).map(row -> row / 3).boxed().toList());
+    }
+
+    @Test
     void keepsBytesThatAreNotUtf8() throws IOException {
         Schema raw = new Schema(SCHEMA.findField(1), optional(2, "region", Types.BinaryType.get()));
         byte[] latin1 = "Zürich".getBytes(ISO_8859_1);
@@ -211,7 +236,7 @@ class ForeignFilesTest {
                 .store
                 .stat(TablePaths.key(table.id, table.livePaths().getFirst()))
                 .orElseThrow();
-        // So short a dictionary page is stored as it is.
+        // So short a page is stored as it is.
         assertThat(new String(warehouse.store.read(merged, 0, merged.size()).readAllBytes(), ISO_8859_1))
                 .contains("Zürich");
     }
