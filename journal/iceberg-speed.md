@@ -1,0 +1,74 @@
+# The stock Iceberg client, against the reference catalog
+
+## The problem
+
+Engines commit through Iceberg's own client, which we cannot change. The aim is twice the commits a second of Iceberg's
+reference REST catalog on PostgreSQL, with 64 writers, and a lower p99, at 10 and at 1,000 snapshots a table.
+
+Much of a commit is the same whatever the catalog. The client loads the table, writes a manifest and a list, commits, loads
+again and reads the new list. It parses the whole history three times, and waits for its own tasks in sleeps of 10 ms.
+
+## Making the comparison fair
+
+| choice | why |
+|---|---|
+| The peer trims its history within each commit | It has no expiry, so a round "at 10 snapshots" would end at hundreds. Expiry by the client would charge it requests that we do not pay. Fresh tables every few commits would time the set-up of S3 clients. |
+| Both histories are copies of one engine snapshot | Native commits would fill ours sooner, but their JSON is shorter, which would flatter us. |
+| Its pools are sized for the writers | By default it has 2 database connections. |
+| No gzip, metrics reports or INFO logs | Each costs only the peer. |
+| Its libraries have Maven's `provided` scope, and run in child processes | Nodes inherit the benchmark's class path. |
+| One tenant's limits are raised | A load costs 1 for each 4 KiB, so the default of 20,000 a second allows about 64 commits a second at 1,000 snapshots. The peer's files would come near the limit on bytes. |
+
+One difference favours us, and stays: our replies are smaller (630 against 787 KB at 1,000 snapshots, 9 against 29 KB at 10).
+Our paths are shorter, and our `metadata-log` goes back only as far as the retained snapshots.
+
+## First measurement
+
+One run on an otherwise idle virtual machine: 32 AMD EPYC vCPUs, 125 GB, ext4, PostgreSQL 15.18. It had 18 s of warm-up and 8 s
+timed. CPU is in ms a commit; "servers" are the three nodes, and the peer with its database.
+
+| snapshots | | commits/s | p50 ms | p99 ms | servers' CPU | client's CPU |
+|---|---|---|---|---|---|---|
+| 10 | Tallyhouse | 254 | 238 | 388 | 66 | 11 |
+| 10 | reference | 464 | 113 | 148 | 27 | 11 |
+| 10 | reference, raw requests | 2,231 | 28 | 48 | 8.6 | 0.2 |
+| 1,000 | Tallyhouse | 286 | 203 | 315 | 48 | 28 |
+| 1,000 | reference | 184 | 310 | 433 | 97 | 32 |
+| 1,000 | reference, raw requests | 186 | 360 | 587 | 55 | 1.6 |
+
+We ran first at each depth, on cold nodes and a cold client, and the peer then found both warm. The host also held back the
+machine's CPUs for 236 s in all during the rounds at 10, and 35 s at 1,000. That may be why we were slower at 10 than at 1,000.
+
+## The profile
+
+Flight recordings of the nodes, on a machine that other work kept overloaded, showed no single hot spot.
+
+| | share of Java samples at 1,000 snapshots | what we did |
+|---|---|---|
+| Encoding replies, over half of it in growing and copying a buffer | 17% | Each version is encoded once, though it is sent three times, and is spliced into a reply with one copy. |
+| The S3 front | 15% | Nothing: the peer pays it too. Each successful put built an exception that it never threw; that is gone. |
+| Raft and applying entries | 13% | Two log entries a commit, where there were three. |
+| Rendering the new list | 12% | Below. |
+| Reading the engine's manifests | 9% | Nothing. Most is Iceberg's and Avro's work on schemas, for each file. |
+
+The busiest threads were the JIT compiler's, even after 70 s. A short run charges us three JVMs' warm-up.
+
+## Rendering with the commit
+
+A commit used to land, and then the load that answers it rendered the snapshot: three reads of the shard (the last rendering,
+the snapshot, its changes), a manifest's put, the list's put, and a log entry to record them, one after another.
+
+An engine's commit lands on one known head or not at all, so a small append's rows are known beforehand. The same renderer now
+takes them from the commit, and the commit's own log entry records the list. The manifest and the list are stored at once.
+
+- The price is one put between reading the head and committing, in which a native writer can overtake the engine. The engine's own
+  window is tens of milliseconds already. Appends of over 128 KB, and all other commits, are still rendered afterwards.
+- If the rendering fails, the commit goes on without it.
+- If another copy of the request landed first, our list lost, and must not be cached. `RenderingAheadTest` races the two.
+
+| not built | why |
+|---|---|
+| Serve the engine's own manifest and list | It would save both puts, and is the next thing to try. [rendering.md](rendering.md) has what must first be proved about them. |
+| Answer before the rendering is done | The client reads the list one request later, so it would only wait there. |
+| Take the hold in the commit's log entry | It saves a read and an entry, but changes the commit command for every writer. |
+
