@@ -3,7 +3,6 @@ package io.tallyhouse.node.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.worker.ingest.text.Event;
 import java.io.Closeable;
@@ -15,7 +14,6 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.ParquetReadOptions;
@@ -69,18 +67,8 @@ final class ParquetEvents implements Closeable {
         }
     }
 
-    /** Tables keep microseconds, and a value that is finer is refused when it is reached. */
     Schema schema() {
-        return new Schema(Lists.transform(
-                ParquetSchemaUtil.convert(columns).columns(),
-                column -> column.type() instanceof Types.TimestampNanoType nanos
-                        ? NestedField.from(column)
-                                .ofType(
-                                        nanos.shouldAdjustToUTC()
-                                                ? Types.TimestampType.withZone()
-                                                : Types.TimestampType.withoutZone())
-                                .build()
-                        : column));
+        return ParquetTypes.schema(columns);
     }
 
     /** Refuses what the server could only take by guessing a type, or by taking bytes for their hex. */

@@ -96,7 +96,7 @@ final class ParquetValues {
     }
 
     /** False for the older lists of two levels. */
-    private static boolean wrapsElements(GroupType list) {
+    static boolean wrapsElements(GroupType list) {
         Type repeated = list.getType(0);
         return !repeated.isPrimitive()
                 && repeated.asGroupType().getFieldCount() == 1

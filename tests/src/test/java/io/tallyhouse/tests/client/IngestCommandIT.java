@@ -28,6 +28,7 @@ import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,8 +85,11 @@ class IngestCommandIT {
                 .isOne();
         assertThat(tenant.table(NAME).schema().columns())
                 .map(column -> column.type().toString())
-                .containsExactly("timestamptz", "decimal(9, 2)", "long", "float", "list<string>");
-        assertThat(rows()).containsExactly("Record(2027-01-05T12:00:00.000001Z, 9.90, 4294967295, 0.1, [é, null])");
+                .containsExactly(
+                        "timestamptz", "decimal(9, 2)", "long", "float", "decimal(20, 0)", "uuid", "list<string>");
+        assertThat(rows())
+                .containsExactly("Record(2027-01-05T12:00:00.000001Z, 9.90, 4294967295, 0.1, 18446744073709551615, "
+                        + new UUID(0, 0) + ", [é, null])");
         ingest(parquet("b", 1), "--create").failsWith(1, "finer than a microsecond");
     }
 
@@ -135,13 +139,17 @@ class IngestCommandIT {
                   optional int32 price (DECIMAL(9,2));
                   optional int32 count (INTEGER(32,false));
                   optional float share;
+                  optional int64 huge (INTEGER(64,false));
+                  optional fixed_len_byte_array(16) visitor (UUID);
                   optional group tags (LIST) { repeated group list { optional binary element (STRING); } }
                 }""");
         Group row = new SimpleGroup(type)
                 .append("at", nanos)
                 .append("price", 990)
                 .append("count", -1)
-                .append("share", 0.1f);
+                .append("share", 0.1f)
+                .append("huge", -1L)
+                .append("visitor", Binary.fromConstantByteArray(new byte[16]));
         Group tags = row.addGroup("tags");
         tags.addGroup("list").append("element", "é");
         tags.addGroup("list");

@@ -114,6 +114,9 @@ public final class Ingest implements EventSink, AutoCloseable {
         TableId id = table.id();
         try {
             Head head = catalog.commits().allowWrites(table, WRITING_TIME);
+            if (head.getIsView()) {
+                throw Failure.NO_SUCH_TABLE.because("a view takes no events");
+            }
             TableLayout layout = catalog.tables().layout(id, head.getDefinitionVersion());
             Definition definition = layout.definition();
             Columns columns = new Columns(

@@ -60,6 +60,14 @@ class NewColumnsTest {
     }
 
     @Test
+    void aSpreadsheetsSpellingsMakeNoSurprisingColumn() {
+        sender.send(table, "id,user_id,ratio\n1,7,NaN");
+        sender.send(table, "id,User ID,ratio\n2,8,0.5");
+        assertThat(Sender.rows(table)).containsExactly("1|null|7|NaN", "2|null|8|0.5");
+        sender.refuses(table, "id,day\n3,01/02/2027", "field 'day'", "ambiguous");
+    }
+
+    @Test
     void aDroppedColumnStaysDroppedAndARenamedOneKeepsItsStream() {
         sender.send(table, "{'id':1,'email':'a@b'}");
         table.evolve(ID, optional(2, "area", Types.StringType.get()));

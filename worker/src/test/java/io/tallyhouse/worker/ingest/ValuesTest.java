@@ -49,7 +49,9 @@ class ValuesTest {
             uuid | '0198c0de-7c1a-7b6e-9d4f-3a5b8c2e1f00' | 0198c0de-7c1a-7b6e-9d4f-3a5b8c2e1f00
             """)
     void aValueThatFitsIsReadBackByStockIceberg(String type, String json, String stored) {
-        TestTable table = sender.table(optional(1, "v", Types.fromPrimitiveString(type)));
+        Schema schema = new Schema(optional(1, "v", Types.fromPrimitiveString(type)));
+        TestTable table = sender.warehouse.createTable(
+                schema, PartitionSpec.builderFor(schema).identity("v").build(), Map.of());
         sender.send(table, "{'v': " + json + "}");
         assertThat(Sender.rows(table)).containsExactly(stored);
     }

@@ -51,18 +51,18 @@ public final class Columns {
     }
 
     public static String fold(String name) {
-        return name.strip().toLowerCase(Locale.ROOT);
+        return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
     }
 
     public Schema schema() {
         return schema;
     }
 
-    /** Finds a field's column by its name, in any letter case, or by the name that it had before a rename. */
+    /** Finds a field's column by its name, in any letter case and with spaces for underscores, or by the name that it had before a rename. */
     int position(String name) {
         Integer position = positions.getOrDefault(name, foldedPositions.get(fold(name)));
         if (position != null) {
-            checkArgument(position != AMBIGUOUS, "several columns have this name in other letter cases");
+            checkArgument(position != AMBIGUOUS, "several columns have this name in other spellings");
             return position;
         }
         Integer id = formerIds.get().get(fold(name));
@@ -79,9 +79,9 @@ public final class Columns {
                 schema.columns().size() + others < MAX_COLUMNS,
                 "events add columns only up to %s; nest it in an object",
                 MAX_COLUMNS);
+        checkArgument(!name.isEmpty(), "it has no name; in CSV, the first line must name every column");
         checkArgument(
-                !name.isEmpty()
-                        && Scalars.utf8(name).remaining() <= MAX_NAME_CHARS
+                Scalars.utf8(name).remaining() <= MAX_NAME_CHARS
                         && CharMatcher.javaIsoControl().matchesNoneOf(name),
                 "a column's name has 1 to %s bytes, and no control characters",
                 MAX_NAME_CHARS);

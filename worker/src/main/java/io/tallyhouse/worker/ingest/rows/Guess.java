@@ -107,7 +107,13 @@ final class Guess {
                 if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
                     yield Shape.BOOLEAN;
                 }
-                boolean number = PLAIN_NUMBER.matcher(cell).matches() || Scalars.hasComma(cell);
+                // As a date it is refused with advice, where as text it would pass unnoticed.
+                if (Moment.isYearLast(cell)) {
+                    yield Shape.DATE;
+                }
+                boolean number = PLAIN_NUMBER.matcher(cell).matches()
+                        || Scalars.hasComma(cell)
+                        || Scalars.NOT_FINITE.contains(cell);
                 ambiguousNumber |= number && scalars.isAmbiguous(cell);
                 yield number ? Shape.NUMBER : timeOrText(cell);
             }

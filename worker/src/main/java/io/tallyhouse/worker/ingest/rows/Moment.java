@@ -23,7 +23,7 @@ record Moment(
                     + "(?:[T ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?"
                     + " ?(?:(Z|UTC|GMT)|(?:UTC|GMT)?([-+]\\d\\d(?::?\\d\\d)?)(?: UTC)?)?)?",
             Pattern.CASE_INSENSITIVE);
-    private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d(\\d\\d)?\\b.*");
+    private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.](19|20)\\d\\d(,? \\d.*)?");
 
     /** Empty if it is not spelt as a date; throws if it is, but there is no such date. */
     static Optional<Moment> find(String text) {

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -22,6 +24,7 @@ final class Reading {
     private final Converter converter;
     private final List<NestedField> fields;
     private final int[] required;
+    private final Set<String> ignored;
     private final Map<String, Integer> positions = new HashMap<>();
     private final Map<String, Guess> guesses = new LinkedHashMap<>();
     private final BitSet filled = new BitSet();
@@ -29,6 +32,9 @@ final class Reading {
     Reading(Columns columns, Converter converter) {
         this.columns = columns;
         this.converter = converter;
+        ignored = converter.scalars().options().ignored().stream()
+                .map(Columns::fold)
+                .collect(Collectors.toSet());
         fields = columns.schema().columns();
         required = IntStream.range(0, fields.size())
                 .filter(position -> fields.get(position).isRequired())
@@ -76,9 +82,7 @@ final class Reading {
         if (position == null) {
             converter.memory().accept(NAME_BYTES + 2L * name.length());
             try {
-                position = converter.scalars().options().ignored().contains(Columns.fold(name))
-                        ? IGNORED
-                        : columns.position(name);
+                position = ignored.contains(Columns.fold(name)) ? IGNORED : columns.position(name);
             } catch (IllegalArgumentException ambiguous) {
                 throw event.refusal(name, String.valueOf(ambiguous.getMessage()));
             }

@@ -28,7 +28,7 @@ import org.apache.iceberg.util.DateTimeUtil;
  * @param semicolons the post is CSV of the kind that is saved where a point groups thousands
  */
 record Scalars(EventOptions options, boolean semicolons) {
-    private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+    static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
     private static final Pattern WITH_COMMA = Pattern.compile("[-+]?\\d[\\d.]*,[\\d,.]*\\d");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
     private static final Pattern EPOCH = Pattern.compile("-?\\d+(\\.\\d+)?");

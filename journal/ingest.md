@@ -1,0 +1,65 @@
+# Ingest: choosing types, and batching
+
+## Types
+
+The first request that has a field fixes its column's type for good: Iceberg widens `int` to `long` and `float` to
+`double`, but never `long` to `double`. So the guess must leave room for ordinary drift, and what still does not fit must
+be refused, not bent. The options for a number were reasoned through, not measured:
+
+| a new number becomes | 10, then 9.99 | 9007199254740993 | 0.0012345678901234567 |
+|---|---|---|---|
+| `long` if whole | blocks the stream | fits | fits only if it comes first |
+| `decimal(38, 18)` | fits | fits | refused, and any computed double can look like this |
+| `string` | fits | fits | fits, but no query can add it without a cast, and bounds prune nothing |
+| `double` | fits | refused | fits |
+
+We take `double`, since most senders hold their numbers in one. Its weak case is large ids, so a field named like an id
+becomes a `long`, and so does any field whose first request has a whole number that a double would round. The price is that
+a count reads back as 3.0, and that a field like `nonce` which starts small and later passes 2^53 is refused.
+
+"Would round" needed a definition, since no double is exactly 9.99. A whole number must be held exactly. Any other must be
+what the double prints as, in its shortest form or to as many digits as were written; that admits C's `0.10000000000000001`.
+Values stay text until their column is known. Jackson's copy of a nested object passes numbers through a double, so we copy
+their spelling.
+
+Objects stay JSON text. Making structs of them would let one customer's map keyed by user id use up the columns.
+
+A dropped column's name is found in the table's old schemas, which the catalog keeps, so no drop has to record anything.
+They are read only when a field has no column, and once a node. The same look-up sends a renamed column's old name to it.
+A value for a dropped column refuses the request: leaving it out unasked would be a silent loss.
+
+## What messy files showed
+
+We ran 124 re-spellings of two sample files against a cluster, making a table from each, and the 76 of the CSV against a
+declared table. We had expected trouble from encodings and line ends. The silent misreads were all in guessing, because
+`string` takes anything:
+
+- `05/01/2027` made a text column. It is now refused as ambiguous, as it already was for a declared date.
+- A header `user id` added a second column beside `user_id`. Spaces now match underscores.
+- One `NaN` made a column of numbers text.
+
+`$9.99`, `5 Jan 2027` and a row of totals still make text columns in a new table. Nothing is lost, and a declared table
+refuses them by line and field.
+
+Parquet from DuckDB showed that Iceberg's schema conversion makes a UUID `fixed[16]` and throws on `uint64`, and its
+reader is known to take nanoseconds for microseconds. The command therefore spells Parquet's values as JSON, and the
+server checks them like any others. That is slower than adding the file as it is, but it partitions the rows.
+
+## Batching
+
+A post waits as its own bytes, which the gateway already counts, and is parsed when its batch is made. A batch that loses to
+a schema change, or holds a key that has landed, is then simply made again from the text, with no half-converted state.
+
+- **When.** A fixed delay would tax quiet tables, and no delay gives a busy one a tiny file for every round trip. A post to
+  a quiet table goes at once, and the next batch starts 250 ms after the last began.
+- **Where.** Each node batches what it receives. Forwarding to one owner a table would make up to a third as many files on
+  three nodes, but needs ownership and failover, and keys already make any node safe.
+- **Keys.** A post with no key gets a random one. Otherwise, if a commit were sent twice and answered "these keys are
+  known", the keyless posts in it would look unapplied and land again. For the same reason the files of a batch that did not
+  land are left to the orphan sweep. The shard refuses a whole commit for one stale or reused key, so we then ask key by key.
+- **Memory.** Text says little about rows: `{}` on a table of 1,000 columns is 8 KB. Rows are counted as they are made. Each
+  of 16 threads may hold 16 MiB, and one at a time 256 MiB, so a large post waits and is never refused for another's sake.
+
+One small run of `bench ingest`, on three nodes and a 32-core machine with a load average above 100 from other work: 50,000
+events/s over 100 tables gave p50 82 ms and p99 329 ms from post to visible, with none of 1,498 posts missed. That shows
+only that it works. Most of that p99 is probably the 250 ms between batches.
