@@ -23,8 +23,8 @@ final class Account {
         long used;
         long unreported;
 
-        Meter(long nowNanos) {
-            bucket = new Bucket(nowNanos);
+        Meter(Limit limit, long nowNanos) {
+            bucket = new Bucket(limit.burst(), nowNanos);
         }
     }
 
@@ -44,7 +44,7 @@ final class Account {
         this.tenant = tenant;
         this.defaults = defaults;
         this.committers = committers;
-        Limit.RATES.forEach(limit -> meters.put(limit, new Meter(nowNanos)));
+        Limit.RATES.forEach(limit -> meters.put(limit, new Meter(limit, nowNanos)));
     }
 
     synchronized long allowed(Limit limit) {

@@ -1,17 +1,20 @@
 package io.tallyhouse.admission;
 
+import java.time.Duration;
+
 /**
  * A token bucket that can go into debt, so that a cost need not be known beforehand and no request is too large to
  * pass. It counts in time: the moment at which all that was spent will have been earned. Not thread-safe.
  */
 final class Bucket {
-    private static final long BURST_NANOS = 10_000_000_000L;
     private static final long MAX_DEBT_NANOS = 60_000_000_000L;
 
+    private final long burstNanos;
     private long paidAtNanos;
 
-    Bucket(long nowNanos) {
-        paidAtNanos = nowNanos - BURST_NANOS;
+    Bucket(Duration burst, long nowNanos) {
+        burstNanos = burst.toNanos();
+        paidAtNanos = nowNanos - burstNanos;
     }
 
     /** Zero unless it is in debt. */
@@ -20,7 +23,7 @@ final class Bucket {
     }
 
     void spend(double seconds, long nowNanos) {
-        double debtNanos = Math.max(-BURST_NANOS, paidAtNanos - nowNanos) + seconds * 1e9;
+        double debtNanos = Math.max(-burstNanos, paidAtNanos - nowNanos) + seconds * 1e9;
         paidAtNanos = nowNanos + (long) Math.min(MAX_DEBT_NANOS, debtNanos);
     }
 

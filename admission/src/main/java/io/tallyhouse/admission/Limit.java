@@ -2,6 +2,7 @@ package io.tallyhouse.admission;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Setting;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -13,7 +14,7 @@ public enum Limit {
     COMMITS(true, 50_000, "Cost of a tenant's commits a second; one file of ten columns costs 1"),
     LARGE_COMMITS(true, 4_000, "Cost a second of a tenant's restores and commits of over 64 KiB"),
     DDL(true, 100, "Cost a second of a tenant's creates, renames, drops and tags"),
-    READS(true, 20_000, "Cost of a tenant's reads a second: 1 each, and 1 for every 4 KiB of reply"),
+    READS(true, 20_000, "Cost of a tenant's reads a second: 1 each, and more for a long reply"),
     PINS(true, 500, "Pins that a tenant takes, renews or ends a second"),
     TOKENS(true, 100, "Tokens issued to a tenant a second"),
     BYTES(true, 1L << 30, "Bytes that a tenant moves through S3 a second; a call counts as 16 KiB more"),
@@ -49,6 +50,11 @@ public enum Limit {
 
     public String key() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** How much of a rate can be spent at once. Short where the rate itself is a large part of a cluster. */
+    Duration burst() {
+        return Duration.ofSeconds(this == COMMITS || this == LARGE_COMMITS || this == READS ? 2 : 10);
     }
 
     Setting<Long> setting() {

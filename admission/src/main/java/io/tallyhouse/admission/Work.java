@@ -6,12 +6,14 @@ public enum Work {
     COMMIT(Limit.COMMITS, 1, 2 << 10, 0, 1),
     LARGE_COMMIT(Limit.LARGE_COMMITS, 1, 2 << 10, 0, 1),
     /** It has manifests to read, and metadata to render. */
-    ENGINE_COMMIT(Limit.COMMITS, 10, 2 << 10, 4 << 10, 0.2),
+    ENGINE_COMMIT(Limit.COMMITS, 10, 2 << 10, 32 << 10, 0.2),
     RESTORE(Limit.LARGE_COMMITS, 100, 0, 0, 1),
     /** It takes four commands. */
     DDL(Limit.DDL, 1, 16 << 10, 0, 4),
     READ(Limit.READS, 1, 4 << 10, 4 << 10, 1),
     LISTING(Limit.READS, 1, 4 << 10, 4 << 10, 4),
+    /** Most of its reply is history that is already encoded. */
+    LOAD(Limit.READS, 1, 4 << 10, 32 << 10, 2),
     PIN(Limit.PINS, 1, 4 << 10, 0, 1),
     SIGN_IN(Limit.TOKENS, 1, 0, 0, 1),
     INGEST(Limit.BYTES, 16 << 10, 1, 0, 1.0 / (256 << 10)),

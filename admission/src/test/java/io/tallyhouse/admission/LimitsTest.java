@@ -17,10 +17,10 @@ class LimitsTest {
     private final TestNode peer = TestNode.with(Map.of(), node.nanos());
 
     @Test
-    void aLimitAllowsTenSecondsAtOnceAndThenItsRate() {
+    void aLimitAllowsABurstAndThenItsRate() {
         node.set(TENANT, Limit.COMMITS, 100);
 
-        assertThat(node.run(TENANT, Work.COMMIT, 1000, 5000)).isEqualTo(1001);
+        assertThat(node.run(TENANT, Work.COMMIT, 1000, 5000)).isEqualTo(201);
         node.advanceMs(2000);
         assertThat(node.run(TENANT, Work.COMMIT, 1000, 5000)).isEqualTo(200);
         assertThat(node.run(OTHER, Work.COMMIT, 1000, 5000)).isEqualTo(5000);
@@ -37,9 +37,9 @@ class LimitsTest {
         RequestException refusal = catchThrowableOfType(
                 RequestException.class, () -> node.admission().check(TENANT, Work.COMMIT, 1 << 20));
         assertThat(refusal).hasMessageContaining("'large-commits' of 100");
-        assertThat(OverLimit.retryAfterSeconds(refusal)).isEqualTo(20);
+        assertThat(OverLimit.retryAfterSeconds(refusal)).isEqualTo(28);
         assertThat(node.run(TENANT, Work.COMMIT, 1000, 10)).isEqualTo(10);
-        node.advanceMs(20_000);
+        node.advanceMs(28_000);
         assertThat(node.run(TENANT, Work.COMMIT, 1 << 20, 1)).isEqualTo(1);
     }
 
@@ -108,7 +108,7 @@ class LimitsTest {
     void aBacklogOnAnotherNodeSlowsItsTenantUntilItClears() {
         peer.reportTo(node, Map.of(TENANT, Duration.ofMinutes(5), OTHER, Duration.ofDays(1)));
         assertThat(node.admission().accounts().usage(TENANT).slowdown()).isEqualTo(1);
-        assertThat(node.run(OTHER, Work.COMMIT, 0, 100_000)).isEqualTo(500_000 / 64 + 1);
+        assertThat(node.run(OTHER, Work.COMMIT, 0, 100_000)).isEqualTo(100_000 / 64 + 1);
 
         peer.reportTo(node, Map.of(TENANT, Duration.ofMinutes(7)));
         assertThat(node.admission().accounts().usage(TENANT).slowdown()).isEqualTo(4);

@@ -11,6 +11,8 @@ import picocli.CommandLine.Spec;
         description = "Run a benchmark, on a cluster of its own or on a given one.",
         subcommands = {
             CommitBench.class,
+            NoisyBench.class,
+            OverloadBench.class,
             ScaleBench.class,
             SteadyBench.class,
             CleanupBench.class,

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench;
 
+import io.tallyhouse.bench.load.Workload;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -47,6 +48,25 @@ final class LoadOptions {
 
     int tablesOr(int fallback) {
         return Objects.requireNonNullElse(tables, Math.max(fallback, Objects.requireNonNullElse(tenants, 1)));
+    }
+
+    /** The shape of the peak load: one file of ten columns a commit. */
+    Workload oneFileEach(int commitsPerSecond, int timedSeconds, int tableCount) {
+        return new Workload(
+                commitsPerSecond,
+                timedSeconds,
+                warmUpSeconds,
+                tenantsFor(tableCount),
+                tableCount,
+                skew,
+                10,
+                10,
+                1,
+                0,
+                rowsPerFile,
+                0,
+                86_400,
+                seed);
     }
 
     int tenantsFor(int tableCount) {

@@ -2,6 +2,9 @@ package io.tallyhouse.bench.load;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** A run's time, which starts on a tick of the wall clock, so that separate generators burst together. */
@@ -16,6 +19,12 @@ public record RunClock(Instant start, long startNanos) {
 
     public long elapsedNanos() {
         return System.nanoTime() - startNanos;
+    }
+
+    /** Runs a task at that moment of the run, on a thread of its own. */
+    public Executor at(long runNanos) {
+        return CompletableFuture.delayedExecutor(
+                runNanos - elapsedNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
     }
 
     /** Returns that moment of the run as a {@link System#nanoTime}. */

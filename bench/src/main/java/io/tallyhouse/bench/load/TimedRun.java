@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** A workload from start to end: its tables and files, its timed commits and their cost, and the check. */
 public record TimedRun(
@@ -75,10 +74,7 @@ public record TimedRun(
     private CompletableFuture<Spent> spentAt(RunClock clock, long runNanos) {
         // The first scrape is slow, and should not fall in the timed part.
         var _ = CompletableFuture.runAsync(target::metrics, Thread::startVirtualThread);
-        return CompletableFuture.supplyAsync(
-                this::spent,
-                CompletableFuture.delayedExecutor(
-                        runNanos - clock.elapsedNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
+        return CompletableFuture.supplyAsync(this::spent, clock.at(runNanos));
     }
 
     private Spent spent() {

@@ -131,6 +131,10 @@ final class Exchange {
     }
 
     private long weight(int from, int to) {
+        if (route.audience() == Audience.ANYONE) {
+            // It is never parsed as JSON. So the strangers that a node admits cannot fill their shared part of memory.
+            return (long) to - from;
+        }
         long bytes = (long) (to - from) * BODY_WEIGHT;
         for (int i = from; i < to; i++) {
             bytes += switch (body[i]) {

@@ -6,13 +6,15 @@ import java.util.Set;
 
 /** What kind of work each route is. Any that is not named here is a read or DDL, so none goes uncharged. */
 final class RouteWork {
-    private static final Set<String> LISTINGS =
-            Set.of("files", "snapshots", "tables", "views", "namespaces", "tags", "{table}");
+    private static final Set<String> LISTINGS = Set.of("files", "snapshots", "tables", "views", "namespaces", "tags");
 
     private RouteWork() {}
 
     static Work of(HttpMethod method, String template) {
         String last = template.substring(template.lastIndexOf('/') + 1);
+        if (method.equals(HttpMethod.GET) && last.equals("{table}")) {
+            return Work.LOAD;
+        }
         if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
             return method.equals(HttpMethod.GET) && LISTINGS.contains(last) ? Work.LISTING : Work.READ;
         }

@@ -8,7 +8,6 @@ import static software.amazon.awssdk.core.sync.RequestBody.fromBytes;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tallyhouse.admission.Accounts;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.model.ClusterSecret;
@@ -63,7 +62,6 @@ final class Front implements AutoCloseable {
     final Map<String, String> renderings = new ConcurrentHashMap<>();
 
     final S3Client client;
-    final Accounts accounts;
     private final Pulse pulse;
     private final S3Server server;
     private final List<S3Client> clients = new ArrayList<>();
@@ -77,7 +75,6 @@ final class Front implements AutoCloseable {
         RenderedObjects rendered = (table, path) ->
                 Optional.ofNullable(renderings.get(table.keyPrefix() + path)).flatMap(store::stat);
         Admission admission = new Admission(new Settings(settings), System::nanoTime, meters);
-        accounts = admission.accounts();
         pulse = new Pulse(admission);
         server = S3Server.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -1,0 +1,92 @@
+package io.tallyhouse.bench.noisy;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.bench.load.Parallel;
+import io.tallyhouse.bench.load.Plan;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.http.Json;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * A table that takes huge commits. Its files are uploaded beforehand, so that it can offer them far faster than a
+ * writer could; when all have landed it sends the first again, which is read in full before it is refused.
+ */
+final class HugeTable {
+    private static final String NAME = "huge";
+
+    private final Offender owner;
+    private final Table table;
+    private final byte[] first;
+    private final Queue<byte[]> unsent;
+
+    HugeTable(Target target, int commits, int filesPerCommit) {
+        owner = Offender.create(target);
+        table = owner.prepareTable(NAME);
+        List<String> files = Parallel.map(
+                "Uploading the files of huge commits",
+                commits * filesPerCommit,
+                Parallel.callers(),
+                target.progress(),
+                this::upload);
+        unsent = new ConcurrentLinkedQueue<>(IntStream.range(0, commits)
+                .mapToObj(commit -> "{\"table-uuid\":\"%s\",\"operation\":\"append\",\"add-files\":[%s]}"
+                        .formatted(
+                                table.uuid(),
+                                String.join(",", files.subList(commit * filesPerCommit, (commit + 1) * filesPerCommit)))
+                        .getBytes(US_ASCII))
+                .toList());
+        first = unsent.element();
+    }
+
+    Table table() {
+        return table;
+    }
+
+    void commit(Noise noise) {
+        byte[] next = unsent.poll();
+        Reply reply = noise.count(
+                next == null ? "huge commit again" : "huge commit",
+                owner.send(noise.driver(Offence.HUGE), "POST", "/" + NAME + "/commits", next == null ? first : next));
+        if (next != null && reply.status() == 429) {
+            unsent.add(next);
+        }
+    }
+
+    void listAll(Noise noise) throws IOException {
+        Driver driver = noise.driver(Offence.HUGE);
+        String token = "";
+        do {
+            String path = "/" + NAME + "/files?pageSize=1000" + (token.isEmpty() ? "" : "&pageToken=" + token);
+            Reply page = noise.count("page of files", owner.send(driver, "GET", path, new byte[0]));
+            token = page.isSuccess()
+                    ? URLEncoder.encode(
+                            Json.MAPPER
+                                    .readTree(page.body())
+                                    .path("next-page-token")
+                                    .asText(""),
+                            UTF_8)
+                    : "";
+        } while (!token.isEmpty() && noise.pause(Duration.ZERO));
+    }
+
+    private String upload(int serial) {
+        EventFile file = new EventFile(serial, Plan.startOfDayMicros(0), Offender.COLUMNS, 1);
+        byte[] content = file.parquet();
+        table.storage().put(file.location(table.location()), content);
+        StringBuilder json = new StringBuilder();
+        file.describe(json, table.location(), content.length, null);
+        return json.toString();
+    }
+}

@@ -1,0 +1,67 @@
+package io.tallyhouse.bench.noisy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.http.RawRequest;
+import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Futures;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** A tenant that sends each request once, to any node, and takes no notice of {@code Retry-After}. */
+record Offender(Tenant tenant, List<URI> nodes, AtomicLong tablesNamed) {
+    static final int COLUMNS = 10;
+    private static final Namespace NAMESPACE = Namespace.of("noise");
+    private static final Schema SCHEMA = EventFile.schema(COLUMNS);
+    private static final String SCHEMA_JSON = SchemaParser.toJson(SCHEMA);
+
+    static Offender create(Target target) {
+        Tenant tenant = target.createTenant();
+        tenant.createNamespace(NAMESPACE);
+        return new Offender(tenant, target.urls(), new AtomicLong());
+    }
+
+    /** Through the ordinary client, for preparation. Its files stay as they are. */
+    Table prepareTable(String name) {
+        return tenant.createTable(
+                TableIdentifier.of(NAMESPACE, name),
+                SCHEMA,
+                EventFile.spec(SCHEMA),
+                Map.of("compaction.enabled", "false"));
+    }
+
+    String newName() {
+        return "t" + tablesNamed.getAndIncrement();
+    }
+
+    Reply createTable(Driver driver, String name) {
+        return send(
+                driver,
+                "POST",
+                "",
+                "{\"name\":\"%s\",\"schema\":%s}".formatted(name, SCHEMA_JSON).getBytes(UTF_8));
+    }
+
+    /** @param path what follows the path of its namespace's tables */
+    Reply send(Driver driver, String method, String path, byte[] body) {
+        URI node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        RawRequest request = new RawRequest(method, tablesPath() + path).to(node, tenant.token());
+        return Futures.await(driver.send(node, () -> request.body(body)));
+    }
+
+    String tablesPath() {
+        return "/v1/" + tenant.name() + "/namespaces/" + NAMESPACE + "/tables";
+    }
+}

@@ -1,0 +1,132 @@
+package io.tallyhouse.bench.noisy;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tallyhouse.bench.load.Parallel;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.model.TableId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The tenants that misbehave, ready to begin. Each offence has its own, so that none hides behind another's refusals. */
+public final class Offenders {
+    private static final double TABLES_PER_SECOND = 100_000 / 3600.0;
+    private static final int FLOOD = 100;
+    private static final int CALLERS = 256;
+    private static final int CONNECTIONS = 10_000;
+    private static final int CROWD = 300;
+    private static final int HUGE_COMMITS = 40;
+    private static final int HUGE_COMMIT_FILES = 5_000;
+    private static final int HUGE_CALLERS = 4;
+    private static final Duration CONNECTING_TIME = Duration.ofSeconds(2);
+
+    private final double scale;
+    private final Offender creator;
+    private final Offender flooder;
+    private final Offender stormer;
+    private final Table stormed;
+    private final Loiterers loiterers;
+
+    /** One for each time that the offence starts, since it uses up its files. */
+    private final List<HugeTable> hugeTables;
+
+    private final AtomicInteger hugeStarts = new AtomicInteger();
+    private final List<Offender> crowd;
+
+    /** @param scale multiplies the numbers of callers, connections, tenants and files, and the flood's rate */
+    public Offenders(Target target, double scale, List<List<Offence>> stages) {
+        this.scale = scale;
+        creator = Offender.create(target);
+        flooder = Offender.create(target);
+        stormer = Offender.create(target);
+        stormed = stormer.prepareTable("stormed");
+        loiterers =
+                new Loiterers(Offender.create(target), stormed.storage().keys().endpoints());
+        hugeTables = stages.stream()
+                .filter(stage -> stage.contains(Offence.HUGE))
+                .map(_ -> new HugeTable(target, HUGE_COMMITS, scaled(HUGE_COMMIT_FILES)))
+                .toList();
+        crowd = Parallel.map(
+                "Creating small offenders",
+                scaled(CROWD),
+                Parallel.callers(),
+                target.progress(),
+                _ -> Offender.create(target));
+    }
+
+    /** The shards of the tables that are attacked. The other offences spread over many. */
+    public Set<Integer> shards() {
+        return Stream.concat(Stream.of(stormed), hugeTables.stream().map(HugeTable::table))
+                .map(table -> TableId.fromUuid(table.uuid()).orElseThrow().shard())
+                .collect(Collectors.toSet());
+    }
+
+    public Noise start(Collection<Offence> offences) {
+        Noise noise = new Noise();
+        for (Offence offence : offences) {
+            switch (offence) {
+                case TABLES -> createTables(noise, offence, creator, TABLES_PER_SECOND);
+                case TABLE_FLOOD -> createTables(noise, offence, flooder, TABLES_PER_SECOND * FLOOD * scale);
+                case CONNECTIONS -> loiter(noise);
+                case RETRY_STORM -> storm(noise);
+                case HUGE -> {
+                    HugeTable huge = hugeTables.get(hugeStarts.getAndIncrement());
+                    noise.repeat(offence, HUGE_CALLERS, () -> huge.commit(noise));
+                    noise.repeat(offence, HUGE_CALLERS, () -> huge.listAll(noise));
+                }
+                case CROWD -> crowd.forEach(member -> noise.repeat(offence, 1, () -> churn(noise, member)));
+            }
+        }
+        return noise;
+    }
+
+    private void createTables(Noise noise, Offence offence, Offender offender, double perSecond) {
+        noise.repeatAt(
+                perSecond,
+                offence,
+                scaled(CALLERS),
+                () -> noise.count(offence.label(), offender.createTable(noise.driver(offence), offender.newName())));
+    }
+
+    private void loiter(Noise noise) {
+        for (int index = 0; index < scaled(CONNECTIONS); index++) {
+            int connection = index;
+            noise.repeat(Offence.CONNECTIONS, 1, () -> {
+                if (noise.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(CONNECTING_TIME.toNanos())))) {
+                    loiterers.hold(connection, noise);
+                }
+            });
+        }
+    }
+
+    private void storm(Noise noise) {
+        byte[] stale = "{\"table-uuid\":\"%s\",\"operation\":\"append\",\"base-snapshot-id\":7}"
+                .formatted(stormed.uuid())
+                .getBytes(US_ASCII);
+        noise.repeat(
+                Offence.RETRY_STORM,
+                scaled(CALLERS),
+                () -> noise.count(
+                        "stale commit",
+                        stormer.send(noise.driver(Offence.RETRY_STORM), "POST", "/stormed/commits", stale)));
+    }
+
+    private static void churn(Noise noise, Offender member) {
+        String name = member.newName();
+        if (noise.count("crowd's create", member.createTable(noise.driver(Offence.CROWD), name))
+                .isSuccess()) {
+            noise.count("crowd's drop", member.send(noise.driver(Offence.CROWD), "DELETE", "/" + name, new byte[0]));
+        }
+    }
+
+    private int scaled(int full) {
+        return (int) Math.ceil(full * scale);
+    }
+}

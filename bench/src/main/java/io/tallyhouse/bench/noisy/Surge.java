@@ -1,0 +1,49 @@
+package io.tallyhouse.bench.noisy;
+
+import io.tallyhouse.bench.load.Fleet;
+import io.tallyhouse.bench.load.Plan;
+import io.tallyhouse.bench.load.RunClock;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.Verdict;
+import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.bench.load.Writers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One of an overload's generators. Each has its own tenants, thread and connections, or it would be the bottleneck. */
+public record Surge(Target lanes, Fleet fleet, Plan plan, Writers writers) implements AutoCloseable {
+    public static Surge prepare(Target target, Workload workload) {
+        Fleet fleet = Fleet.create(target, workload, Map.of());
+        Plan plan = new Plan(workload);
+        Target lanes = Target.given(target.urls(), "", target.progress());
+        Writers writers = new Writers(lanes, fleet, plan, new Writers.Style(false, false));
+        writers.prepare();
+        return new Surge(lanes, fleet, plan, writers);
+    }
+
+    /** Completes with the moment of the run at which the last commit had its answer. */
+    public CompletableFuture<Long> start(RunClock run, Duration after) {
+        RunClock own = new RunClock(run.start().plus(after), run.startNanos() + after.toNanos());
+        CompletableFuture<Long> ended = new CompletableFuture<>();
+        Thread.ofPlatform().name("surge").daemon().start(() -> {
+            try {
+                writers.run(own);
+                ended.complete(run.elapsedNanos());
+            } catch (InterruptedException | RuntimeException failed) {
+                ended.completeExceptionally(failed);
+            }
+        });
+        return ended;
+    }
+
+    public Verdict check() {
+        return Verdict.check(fleet, plan, writers.ledger(), 0, lanes.progress());
+    }
+
+    @Override
+    public void close() throws IOException {
+        lanes.close();
+    }
+}

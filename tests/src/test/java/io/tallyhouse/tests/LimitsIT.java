@@ -1,0 +1,99 @@
+package io.tallyhouse.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.RawHttp;
+import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A tenant's limits hold over the whole cluster, on both ports, and through the loss of a node. */
+class LimitsIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3);
+
+    private final Tenant tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
+
+    @Test
+    void whatIsSpentOnOneNodeIsOwedOnAllUntilTheOperatorLiftsTheLimit() throws IOException, InterruptedException {
+        Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
+        limit("ddl", 1, CLUSTER.nodes());
+
+        assertThat(createNamespace(CLUSTER.nodes().getFirst(), tenant, 1 << 20).statusCode())
+                .isEqualTo(200);
+
+        for (TestNode node : CLUSTER.nodes()) {
+            // The padded request costs 65, and the tenant came with one namespace.
+            awaitUsage(node, "/used/ddl", 66);
+            HttpResponse<String> refusal = createNamespace(node, tenant, 0);
+            assertThat(refusal.statusCode()).isEqualTo(429);
+            assertThat(refusal.headers().firstValueAsLong("Retry-After").orElseThrow())
+                    .isGreaterThan(1);
+            assertThat(createNamespace(node, other, 0).statusCode()).isEqualTo(200);
+        }
+        limit("ddl", 12_345, CLUSTER.nodes());
+        for (TestNode node : CLUSTER.nodes()) {
+            assertThat(createNamespace(node, tenant, 0).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aLimitSetWhileANodeIsDeadReachesItWhenItReturns() throws IOException, InterruptedException {
+        TestNode dead = CLUSTER.nodes().getLast();
+        dead.kill();
+        await().atMost(TestCluster.PATIENCE).ignoreExceptions().until(() -> {
+            limit("pins", 77, CLUSTER.otherThan(dead));
+            return true;
+        });
+
+        CLUSTER.restartAndSettle();
+
+        awaitUsage(dead, "/limits/pins", 77);
+    }
+
+    @Test
+    void anUploadOverTheLimitIsPacedAndArrivesWhole() {
+        Table table = Events.create(tenant, "events");
+        limit("bytes", 100_000, CLUSTER.nodes());
+        long startNanos = System.nanoTime();
+
+        table.storage().put(table.location() + "/data/large", new byte[1_300_000]);
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(2_000_000_000L);
+        await().atMost(TestCluster.PATIENCE).until(() -> tenant.usage().used().get("bytes") >= 1_300_000);
+        assertThat(CLUSTER.admin().limits(tenant.name()).set()).isEqualTo(Map.of("bytes", 100_000L));
+    }
+
+    private void limit(String name, long value, List<TestNode> nodes) {
+        CLUSTER.admin().changeLimits(tenant.name(), Map.of(name, value));
+        nodes.forEach(node -> awaitUsage(node, "/limits/" + name, value));
+    }
+
+    private void awaitUsage(TestNode node, String pointer, long value) {
+        URI usage = node.url().resolve("/admin/v1/tenants/" + tenant.name() + "/usage");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> Json.MAPPER
+                                .readTree(RawHttp.send("GET", usage, CLUSTER.adminToken(), "")
+                                        .body())
+                                .at(pointer)
+                                .asLong()
+                        == value);
+    }
+
+    private static HttpResponse<String> createNamespace(TestNode node, Tenant owner, int paddingBytes)
+            throws IOException, InterruptedException {
+        String body = "{\"namespace\":[\"%s-%d\"]}".formatted(node.id(), paddingBytes) + " ".repeat(paddingBytes);
+        return RawHttp.send("POST", node.url().resolve("/v1/" + owner.name() + "/namespaces"), owner.token(), body);
+    }
+}
