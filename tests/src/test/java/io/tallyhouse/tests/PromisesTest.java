@@ -41,7 +41,7 @@ class PromisesTest {
     /** By file name. Modules may have tests of the same name, whose texts are then joined. */
     private static Map<String, String> testSources() throws IOException {
         List<Path> trees = new ArrayList<>(List.of(ROOT.resolve("tests/python")));
-        try (Stream<Path> modules = Files.list(ROOT)) {
+        try (Stream<Path> modules = Stream.concat(Files.list(ROOT), Files.list(ROOT.resolve("engines")))) {
             modules.map(module -> module.resolve("src/test/java"))
                     .filter(Files::isDirectory)
                     .forEach(trees::add);

@@ -50,15 +50,26 @@ record Torture(
 
     /** Short times and small buffers, so that all background work, flushes and copies of rows happen throughout. */
     private static final Map<String, String> SETTINGS = Map.of(
-            "cluster.shards", "6",
-            "orphan.grace-seconds", Long.toString(Clients.ORPHAN_GRACE.toSeconds()),
-            "iceberg.hold-seconds", Long.toString(Clients.HOLD.toSeconds()),
-            "compaction.quiet-seconds", "5",
-            "compaction.threads", "2",
-            "maintenance.lease-seconds", "10",
-            "maintenance.poll-ms", "300",
-            "replication.log-retained-bytes", Integer.toString(4 << 20),
-            "replication.write-buffer-bytes", Integer.toString(16 << 20));
+            "cluster.shards",
+            "6",
+            "orphan.grace-seconds",
+            Long.toString(Clients.ORPHAN_GRACE.toSeconds()),
+            "iceberg.hold-seconds",
+            Long.toString(Clients.HOLD.toSeconds()),
+            "token.seconds",
+            "86400",
+            "compaction.quiet-seconds",
+            "5",
+            "compaction.threads",
+            "2",
+            "maintenance.lease-seconds",
+            "10",
+            "maintenance.poll-ms",
+            "300",
+            "replication.log-retained-bytes",
+            Integer.toString(4 << 20),
+            "replication.write-buffer-bytes",
+            Integer.toString(16 << 20));
 
     /** Leaves the record and the nodes' logs in the directory, and returns the record. */
     History run() throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.tallyhouse.bench.torture.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -40,6 +42,9 @@ public final class Clients implements AutoCloseable {
     private final List<ClusterFile.Entry> nodes;
     private final History history;
     private final Tallyhouse house;
+    /** No load runs until every client has signed in, which on a slow machine could otherwise time out. */
+    private final CountDownLatch ready = new CountDownLatch(1);
+
     private volatile boolean running = true;
 
     public Clients(List<ClusterFile.Entry> nodes, History history) {
@@ -78,6 +83,7 @@ public final class Clients implements AutoCloseable {
                     caller -> new Trespasser(
                             caller, customer.busy(), neighbour.caller().fork(), neighbour.busy())::run);
         }
+        ready.countDown();
     }
 
     /** Lets each client finish its job, and then reads every file of every table through every node. */
@@ -94,6 +100,7 @@ public final class Clients implements AutoCloseable {
     @Override
     public void close() throws IOException {
         running = false;
+        ready.countDown();
         house.close();
         http.shutdownNow();
         for (Engine engine : engines) {
@@ -149,6 +156,7 @@ public final class Clients implements AutoCloseable {
         Caller caller = parent.fork();
         Runnable job = client.apply(caller);
         threads.execute(() -> {
+            Uninterruptibles.awaitUninterruptibly(ready);
             try {
                 for (; running; caller.rest(restAtMostMs)) {
                     runUnlessUnavailable(job);

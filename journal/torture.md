@@ -1,0 +1,68 @@
+# Checking the promises from outside
+
+## The problem
+
+Each module had fault tests of its own, and the whole-cluster tests each struck one fault at one kind of request. Nothing
+ran commits, renames, pins, compaction and collection together while faults overlapped, and nothing cut the network
+between real processes.
+
+## How a record is judged
+
+| option | |
+|---|---|
+| A general linearizability search | Not tried. It is exponential in the requests left unanswered, and a run leaves thousands. |
+| Comparing lists of files | Compaction changes them in commits that no client sees. |
+| Replaying rows (chosen) | The reply to a commit gives its place in the order, so no search is needed. Each file holds one row with a new id, and compaction must change no row. |
+
+Snapshot ids give the order, and one monotonic clock in the client process gives what came before what. A commit that was
+abandoned in doubt has its rows left out of the replay; they must still show all or none, and the same in every read of a
+snapshot. One name's changes are made in turn, so a greedy match of look-ups to changes is exact.
+
+## Does it catch anything?
+
+`CheckerTest` doctors a sound record in each way. That shows only the judge, so we also planted four bugs in a copy of the
+real code. Three shared one run of 60 s with pauses and partitions (seed 11), and the fourth had its own (seed 12).
+
+| planted bug | reported |
+|---|---|
+| The leader reads without asking a majority | 4 stale heads, all just after a pause |
+| The collector ignores pins and tags | 33 failed pinned reads, 235 snapshots lacking rows, 273 problems in the audit |
+| A request key goes as soon as its snapshot expires | 257 resends with another answer |
+| An old disk is trusted, by the log and the store | 57 snapshots lacking rows, 141 stale heads, 137 ids that did not increase, 410 wrong names, 3 vanished objects |
+
+We did not plant an acknowledgement before the sync: `kill -9` keeps the page cache, so this tool could not see it.
+
+## Runs
+
+Three nodes with the production JVM flags, on a 32-core machine whose load average from other work was 75 to 150. The
+rates, 30 to 50 commits a second with outages included, say nothing of the product's speed.
+
+| seed | faults | commits acknowledged | snapshots read in full | promises broken |
+|---|---|---|---|---|
+| 1 | 9 | 4,035 | 409 | none; the run failed because our Iceberg clients did not catch a connection error |
+| 2 | 17 | 8,207 | 926 | none |
+| 3 | 15 | 10,558 | 1,087 | none |
+| 4, without client-side faults | 10 | 12,651 | 1,006 | none |
+RUNS
+
+## What was wrong
+
+The runs found nothing. Reading the code found two faults, both in restore, and each was shown by a test before its fix.
+
+- **A restore could be refused and then applied.** After losing 50 races it answered 409, which clients take as final for
+  the key. A copy on another node, as the Java client sends after half a second, could still land. It now answers 429.
+  Torture sends each restore twice at once, but its tables were never busy enough for 50 losses in a row.
+- **A restore could overwrite the wrong table.** Restores, pins and tags accepted a `table-uuid` in the body, as commits
+  do, and ignored it. Only the one in the query counted. The Java client sends both, which hid it. Torture now tries this
+  on every re-created table.
+
+## Our wrong guess
+
+At first every client roamed between the nodes. During a pause of 3.8 s only 3 commits were acknowledged, because every
+client soon picked the paused node and waited. A stale read would have had nothing to miss. Now each node has clients that
+never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.
+
+## Not covered
+
+Lost unsynced writes, clock steps, slow and full disks, position deletes, schema changes, multipart uploads, five nodes,
+damage to the sorted files of the store's index, and separate machines. Damage strikes only one node in a run.
