@@ -56,7 +56,12 @@ The runs found nothing. Reading the code found two faults, both in restore, and 
   do, and ignored it. Only the one in the query counted. The Java client sends both, which hid it. Torture now tries this
   on every re-created table.
 
-## Our wrong guess
+## Our mistakes
+
+One run of `TortureIT` reported that a hold had ended early: the store answered `ExpiredToken` 18 s after a load that was
+promised 60. The fault was the test's. It read with credentials that it had fetched earlier for writing, and not with those
+of the load; two tables' credentials expired within 0.3 s of each other, though their loads were 8 s apart. It now reads
+manifests and data with the load's own, and never renews them, which checks a promise that the first version did not.
 
 At first every client roamed between the nodes. During a pause of 3.8 s only 3 commits were acknowledged, because every
 client soon picked the paused node and waited. A stale read would have had nothing to miss. Now each node has clients that

@@ -7,7 +7,6 @@ import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Timeouts;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
@@ -27,7 +26,7 @@ public final class Clients implements AutoCloseable {
     public static final Duration ORPHAN_GRACE = Duration.ofSeconds(45);
     public static final Duration HOLD = Duration.ofSeconds(60);
 
-    private static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
+    static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     private record Customer(Caller caller, Subject busy, Subject shared) {}
@@ -171,7 +170,7 @@ public final class Clients implements AutoCloseable {
         try {
             job.run();
         } catch (RequestException failed) {
-            if (failed.failure() != Failure.UNAVAILABLE) {
+            if (!Patient.isExcused(failed)) {
                 throw failed;
             }
         }

@@ -2,7 +2,6 @@ package io.tallyhouse.bench.torture.client;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
-import com.google.common.base.Throwables;
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.Answered;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
@@ -11,9 +10,11 @@ import io.tallyhouse.bench.torture.history.Event.Terms;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.bench.torture.history.Rows;
 import io.tallyhouse.bench.torture.history.Span;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.http.Nodes;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,7 +31,6 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.exceptions.CommitFailedException;
-import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.slf4j.LoggerFactory;
@@ -45,6 +45,7 @@ final class Engine implements AutoCloseable {
     private final Caller caller;
     private final Subject table;
     private final String node;
+    private final Nodes fronts = new Nodes(Clients.TIMEOUTS);
     private final RESTSessionCatalog catalog;
 
     Engine(Caller caller, Subject table, ClusterFile.Entry node) {
@@ -53,7 +54,7 @@ final class Engine implements AutoCloseable {
         this.node = node.id();
         this.catalog = new RESTSessionCatalog(
                 config -> HTTPClient.builder(config).uri(node.url()).build(),
-                (_, _) -> new EngineFiles(table.handle().storage()));
+                (_, properties) -> new EngineFiles(storageFrom(properties)));
         catalog.initialize(
                 "torture",
                 Map.of(
@@ -91,7 +92,7 @@ final class Engine implements AutoCloseable {
     /** Plans a scan from the rendered manifests, some time after the load that holds them. */
     void scan() {
         History history = caller.history();
-        StorageKeys keys = table.handle().storage().keys();
+
         long beginUs = history.nowUs();
         unlessDown(this::load)
                 .filter(loaded -> loaded.currentSnapshot() != null)
@@ -104,13 +105,13 @@ final class Engine implements AutoCloseable {
                             "iceberg",
                             snapshotId,
                             beginUs + TimeUnit.MICROSECONDS.convert(Clients.HOLD),
-                            keys);
+                            ((EngineFiles) loaded.io()).storage().keys());
                     caller.rest(3_000);
                     List<FileScanTask> tasks = new ArrayList<>();
                     try {
                         loaded.newScan().planFiles().forEach(tasks::add);
                     } catch (RuntimeException failure) {
-                        if (!isOutage(failure)) {
+                        if (!Patient.isOutage(failure)) {
                             hold.failed(history.since(beginUs), failure.toString());
                         }
                         return;
@@ -128,6 +129,7 @@ final class Engine implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        fronts.close();
         catalog.close();
     }
 
@@ -150,6 +152,13 @@ final class Engine implements AutoCloseable {
         history.add(new Answered(span, node, key, status, status == 200 ? snapshotId : 0, complaint));
     }
 
+    /** The credentials that came with a load, never renewed: they are promised to last as long as its hold. */
+    private Storage storageFrom(Map<String, String> config) {
+        Supplier<StorageKeys> keys = () -> StorageKeys.parse(
+                Json.MAPPER.valueToTree(Map.of("storage-credentials", List.of(Map.of("config", config)))));
+        return new Storage(fronts, new Renewing<>(keys, StorageKeys::remainingLife));
+    }
+
     private org.apache.iceberg.Table load() {
         return catalog.loadTable(
                 SessionCatalog.SessionContext.createEmpty(), table.handle().name());
@@ -159,17 +168,11 @@ final class Engine implements AutoCloseable {
         try {
             return Optional.of(call.get());
         } catch (RuntimeException failure) {
-            if (isOutage(failure)) {
+            if (Patient.isExcused(failure)) {
                 return Optional.empty();
             }
             throw failure;
         }
-    }
-
-    private static boolean isOutage(RuntimeException failure) {
-        return Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof RESTException
-                        || (cause instanceof RequestException refusal && refusal.failure() == Failure.UNAVAILABLE));
     }
 
     private static Listing.File listed(ContentFile<?> file) {

@@ -4,6 +4,7 @@ import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.Got;
 import io.tallyhouse.bench.torture.history.Event.Put;
 import io.tallyhouse.client.storage.StorageKeys;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -51,9 +52,11 @@ record ObjectRace(Caller caller, Subject table) {
 
     private static void get(Caller reader, StorageKeys keys, String location) {
         Reply reply = reader.getObject(keys, location);
+        boolean expired = reply.status() == 400
+                && !Instant.now().isBefore(keys.credentials().expiresAt());
         if (reply.status() == 404) {
             reader.history().add(new Got(reply.span(), reply.node(), location, Event.ABSENT));
-        } else if (reader.expectSuccess(reply, "a read of " + location)) {
+        } else if (!expired && reader.expectSuccess(reply, "a read of " + location)) {
             reader.history()
                     .add(new Got(
                             reply.span(),

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.torture.client;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.apache.iceberg.exceptions.RESTException;
 
 /** Waiting, for clients that must not leave a job half done. */
 final class Patient {
@@ -24,12 +26,23 @@ final class Patient {
             try {
                 return call.get();
             } catch (RequestException failed) {
-                if (failed.failure() != Failure.UNAVAILABLE || tries == MAX_TRIES) {
+                if (!isExcused(failed) || tries == MAX_TRIES) {
                     throw new IllegalStateException(failed);
                 }
                 Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
             }
         }
+    }
+
+    static boolean isOutage(RuntimeException failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof RESTException
+                        || (cause instanceof RequestException refusal && refusal.failure() == Failure.UNAVAILABLE));
+    }
+
+    /** A writer's credentials last only a minute here, so a fault can hold up an upload until they have expired. */
+    static boolean isExcused(RuntimeException failure) {
+        return isOutage(failure) || String.valueOf(failure.getMessage()).contains("the credentials expired");
     }
 
     /** Runs numbered callers at once, and waits for them all. */
