@@ -50,6 +50,21 @@ class PlanTest {
         assertThat(latency.p99Ms()).isGreaterThanOrEqualTo(Driver.PATIENCE.toMillis());
     }
 
+    @Test
+    void theNextPlanRepeatsTheCommitsWithNewFilesInALaterPartition() {
+        Plan first = new Plan(workload(0));
+        Plan next = first.next();
+        Plan.Entry last = first.commit(first.commits() - 1);
+
+        assertThat(next.commit(next.commits() - 1))
+                .isEqualTo(
+                        new Plan.Entry(last.dueNanos(), last.table(), last.firstFile() + first.files(), last.files()));
+        assertThat(next.startMicros())
+                .isEqualTo(Plan.startOfDayMicros(1))
+                .isGreaterThan(first.file(last, 0).timeMicros());
+        assertThat(next.file(next.commit(0), 0).timeMicros()).isEqualTo(next.startMicros());
+    }
+
     private static List<Plan.Entry> commits(int tickMs) {
         Plan plan = new Plan(workload(tickMs));
         return IntStream.range(0, plan.commits()).mapToObj(plan::commit).toList();
