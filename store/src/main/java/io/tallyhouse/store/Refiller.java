@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,11 @@ final class Refiller implements Closeable {
             if (underWay.size() >= MAX_COPIES) {
                 throw Failure.UNAVAILABLE.because("too many copies are being fetched");
             }
-            copy = CompletableFuture.runAsync(() -> fetchAndEnd(key, throttled), threads);
+            try {
+                copy = CompletableFuture.runAsync(() -> fetchAndEnd(key, throttled), threads);
+            } catch (RejectedExecutionException closed) {
+                throw Failure.UNAVAILABLE.because("the store is stopping", closed);
+            }
             underWay.put(key, copy);
         }
         return copy;
