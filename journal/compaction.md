@@ -71,3 +71,9 @@ average of 75 to 110, so the columns compare only roughly. An earlier run with r
 
 Decoders and decompressors are kept for a whole job, and inputs are fetched 32 at a time. Merges run on platform
 threads, because a virtual thread is not pre-empted and commits would queue behind it.
+
+## Refused output
+
+A refused merge used to delete its own output, to spare it three days' wait. But a tenant can list that file and commit
+it, and nothing ordered the delete against that commit, so a committed file could be lost. Only the collector and the
+sweep delete now, and both go through the table's log first. The price is that refused output stays for the orphan grace.

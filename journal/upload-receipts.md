@@ -67,10 +67,10 @@ so we went through everything that deletes an object.
 | the orphan sweep | the write time is behind the fence |
 | a dropped table's last sweep | the table takes no commit, and its id is never reused |
 | completing or aborting a multipart upload | parts get no receipt, and their directory cannot be committed |
-| compaction, discarding what it could not commit | **nothing did** |
 
-Compaction raises no fence and leaves no record. A tenant gets no receipt when compaction writes, but can list the file
-and send the same bytes again, which succeeds and earns one. Receipts for compaction's paths are therefore ignored.
+This review found one more deleter, with nothing to stop it: compaction deleted the output of a refused merge, with no
+fence and no record. We first ignored receipts for its paths. That missed the larger fault, since a tenant could commit
+such a file after a look-up too. Compaction now deletes nothing ([compaction.md](compaction.md#refused-output)).
 
 ## A resend without the receipt
 
@@ -92,8 +92,8 @@ a disk can go in any interval.
 
 ## Evidence
 
-Four bugs were planted, and `UploadReceiptsTest` failed in the case meant for each: a recheck that trusts the receipt, a
-signature that leaves out the key, a receipt honoured for compaction's file, and a fingerprint of the bytes.
+Three bugs were planted, and `UploadReceiptsTest` failed in the case meant for each: a recheck that trusts the receipt, a
+signature that leaves out the key, and a fingerprint of the bytes.
 
 ## Where there is no receipt
 

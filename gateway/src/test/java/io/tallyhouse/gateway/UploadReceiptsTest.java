@@ -116,17 +116,6 @@ class UploadReceiptsTest extends GatewayTestBase {
         append(file).refused(404, "");
     }
 
-    /** A tenant can get such a receipt by sending the same bytes again. */
-    @Test
-    void aFileThatCompactionDiscardedIsLookedUpDespiteItsReceipt() {
-        String path = TablePaths.COMPACTED + "1.parquet";
-        StoredObject output = upload(path);
-        String file = file(path, receipts.issue(output));
-        gateway.store().deleteAll(List.of(output.version()));
-
-        append(file).refused(400, "is missing");
-    }
-
     @Test
     void aResendGetsTheFirstAnswerWithOrWithoutItsReceipt() {
         String a = file("a", receipts.issue(upload("a")));

@@ -84,10 +84,6 @@ final class CommitJson {
             throw Failure.INVALID.because("the %s gives a size of %d bytes, not %d"
                     .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
         }
-        // Sending compaction's bytes again earns a receipt for a file that it may yet discard.
-        if (entry.getPath().startsWith(TablePaths.COMPACTED)) {
-            return Optional.empty();
-        }
         return Optional.of(KnownUpload.newBuilder()
                 .setPath(entry.getPath())
                 .setWriteId(receipt.getWriteId())

@@ -13,9 +13,6 @@ public final class TablePaths {
     /** Where the parts of multipart uploads lie in a table's location. */
     public static final String UPLOADS = "uploads/";
 
-    /** How the paths of compaction's files begin. It deletes those that it could not commit, and tells no table. */
-    public static final String COMPACTED = "data/compacted-";
-
     /** Some readers cut a URI at these, and would read another file than the one that was checked. */
     private static final CharMatcher AMBIGUOUS = CharMatcher.anyOf("?#\\").or(CharMatcher.javaIsoControl());
 

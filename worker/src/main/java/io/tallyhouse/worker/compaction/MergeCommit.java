@@ -25,7 +25,6 @@ final class MergeCommit {
     private final Set<String> needed;
     private final Set<String> carried = new HashSet<>();
     private final DeletedRows late;
-    private final List<FileEntry> refused = new ArrayList<>();
 
     MergeCommit(Job job, Merge merge) {
         this.job = job;
@@ -48,10 +47,6 @@ final class MergeCommit {
                 landed = commit(now, lateDeletes);
             }
         }
-        if (!landed) {
-            merge.output().ifPresent(refused::add);
-        }
-        Replacement.discard(job, refused);
         return landed;
     }
 
@@ -68,11 +63,7 @@ final class MergeCommit {
                 : List.of(NewFile.positionDeletes(job, merge.output().orElseThrow(), moved));
         List<FileEntry> add =
                 Streams.concat(merge.output().stream(), deletes.stream()).toList();
-        boolean landed = new Replacement(remove, add).commit(asOf);
-        if (!landed) {
-            refused.addAll(deletes);
-        }
-        return landed;
+        return new Replacement(remove, add).commit(asOf);
     }
 
     /** Whether the inputs, and the deletes that were applied to them, have all been live up to that snapshot. */

@@ -28,7 +28,7 @@ import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.io.FileAppender;
 import org.roaringbitmap.RoaringBitmap;
 
-/** A file that compaction writes into a partition, and its entry. The entry carries the write id, to discard it by. */
+/** A file that compaction writes into a partition, and its entry. */
 final class NewFile {
     private final Job job;
     private final PartitionId partition;
@@ -41,7 +41,7 @@ final class NewFile {
         this.job = job;
         this.partition = partition;
         this.file = new TableFileIO(job.context().store(), job.table())
-                .newOutputFile(TablePaths.uri(job.table(), TablePaths.COMPACTED + UUID.randomUUID() + ".parquet"));
+                .newOutputFile(TablePaths.uri(job.table(), "data/compacted-" + UUID.randomUUID() + ".parquet"));
         this.writer = new RowWriter(file, schema, statistics, expectedRows);
     }
 
@@ -120,7 +120,6 @@ final class NewFile {
                 // As they were: a value whose source column has been dropped does not survive decoding.
                 .setPartition(partition.getPartition())
                 .setDataSequenceNumber(sequenceNumber)
-                .setWriteId(file.object().writeId())
                 .build();
     }
 

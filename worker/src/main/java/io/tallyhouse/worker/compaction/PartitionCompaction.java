@@ -104,11 +104,7 @@ final class PartitionCompaction {
         if (replacement.remove().isEmpty()) {
             return Outcome.SETTLED;
         }
-        if (replacement.commit(job)) {
-            return Outcome.UNSETTLED;
-        }
-        Replacement.discard(job, replacement.add());
-        return Outcome.OVERTAKEN;
+        return replacement.commit(job) ? Outcome.UNSETTLED : Outcome.OVERTAKEN;
     }
 
     /** By the store's time for the newest file, since the snapshot that added it may have expired. */

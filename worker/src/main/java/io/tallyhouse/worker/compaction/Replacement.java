@@ -8,9 +8,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
-import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
-import io.tallyhouse.model.store.ObjectVersion;
 import java.util.List;
 import java.util.UUID;
 
@@ -20,7 +18,7 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
 
     /**
      * Lands over what has been committed since the job's snapshot. Returns false only if it certainly did not, and never
-     * will; after an exception the new files are left to the sweep.
+     * will. New files that do not land are left to the sweep: a tenant may have committed them, and only it is fenced.
      */
     boolean commit(Job job) {
         Commit commit = Commit.newBuilder()
@@ -40,18 +38,6 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
             count(metrics, "added", add);
         }
         return landed;
-    }
-
-    /** Deletes new files that no commit has named with success, or ever will, sparing them the wait for a sweep. */
-    static void discard(Job job, List<FileEntry> files) {
-        if (!files.isEmpty()) {
-            job.context()
-                    .store()
-                    .deleteAll(files.stream()
-                            .map(file ->
-                                    new ObjectVersion(TablePaths.key(job.table(), file.getPath()), file.getWriteId()))
-                            .toList());
-        }
     }
 
     private static boolean send(Job job, Commit commit) {

@@ -6,6 +6,8 @@ import static io.tallyhouse.worker.Warehouse.QUIET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -18,6 +20,7 @@ import io.tallyhouse.worker.Warehouse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -49,6 +52,34 @@ class CompactionTest {
         warehouse.maintain();
         assertThat(turns).hasValue(0);
         assertThat(table.head().getCompactedThrough()).isEqualTo(71);
+    }
+
+    @Test
+    void keepsARefusedOutputThatTheTenantHasCommitted() {
+        List<FileEntry> inputs = table.appendEach(0, 16);
+        worker.calls.once("before commit", () -> {
+            String output = Iterables.getOnlyElement(
+                    Sets.difference(Set.copyOf(table.stored()), Set.copyOf(table.livePaths())));
+            long sizeBytes = warehouse
+                    .store
+                    .stat(TablePaths.key(table.id, output))
+                    .orElseThrow()
+                    .size();
+            table.remove(inputs.toArray(FileEntry[]::new));
+            // A refused merge pins the head, to see what got in its way.
+            worker.calls.once(
+                    "before pin",
+                    () -> table.append(FileEntry.newBuilder()
+                            .setPath(output)
+                            .setRecordCount(16)
+                            .setSizeBytes(sizeBytes)
+                            .build()));
+        });
+        worker.compactor.compact(table.id);
+        warehouse.collectForDays();
+
+        assertThat(worker.counted("compaction.commits", "outcome", "refused")).isEqualTo(1);
+        assertThat(table.ids()).isEqualTo(range(0, 16));
     }
 
     @Test
@@ -219,11 +250,11 @@ class CompactionTest {
     }
 
     @Test
-    void ofTwoWorkersOnOneTableOneLandsAndTheOtherTakesItsOutputBack() {
+    void ofTwoWorkersOnOneTableOneLandsAndTheOthersOutputIsSwept() {
         table.appendEach(0, 20);
         worker.calls.once("before commit", () -> warehouse.newWorker().compactor.compact(table.id));
         worker.compactor.compact(table.id);
-        warehouse.collect();
+        warehouse.collectForDays();
 
         assertThat(table.ids()).isEqualTo(range(0, 20));
         assertThat(table.stored()).hasSize(1);
