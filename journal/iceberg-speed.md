@@ -72,3 +72,26 @@ takes them from the commit, and the commit's own log entry records the list. The
 | Answer before the rendering is done | The client reads the list one request later, so it would only wait there. |
 | Take the hold in the commit's log entry | It saves a read and an entry, but changes the commit command for every writer. |
 
+## Where it stands
+
+**The aim is not shown to be met.** Before these changes we had 0.55 times the peer's rate at 10 snapshots, with a higher p99,
+and 1.55 times at 1,000, with a lower one. They have not been timed on a quiet machine, so their gain is unknown.
+
+Runs on the overloaded machine (load average 80 to 160) show only that it works. None missed a commit or failed its check.
+
+| | writers | snapshots | Tallyhouse: commits/s, p50 / p99 ms | reference |
+|---|---|---|---|---|
+| before | 4 | 10 | 11, 317 / 471 | 22, 166 / 224 |
+| before | 4 | 200 | 23, 155 / 251 | 34, 110 / 129 |
+| before | 12 | 1,000 | 68, 166 / 260 | |
+| after | 24 | 10 | 66, 339 / 516 | |
+| after | 8 | 1,000 | 32, 230 / 343 | 33, 198 / 1,296 |
+
+Twice the rate at 10 snapshots is probably out of reach. Of the peer's 38 ms of CPU a commit, 11 are the client's, and its raw
+requests cost only 9. Most of the other 18 should be the client's own puts, reads and loads, which we must serve too. So even a
+catalog that cost nothing would save about half. At 1,000 the peer's own cost is most of the total, and twice is within reach.
+
+## What we got wrong
+
+We expected to win at both depths from the start, because a native commit is so much cheaper than the peer's. But an engine's
+commit to a short history is the peer's best case: one small file and one row. We read two files, write two, and replicate.
