@@ -58,9 +58,10 @@ turn.
 | Limit page and row group sizes, and catch the error | Our first version. The JVM exits before anything is caught. |
 | Validate every length first | Footers, page headers, dictionaries, runs and deltas all have them; we could not show the list complete. |
 | Run all of compaction in a child process | The best isolation, but the child needs the whole catalog and store interface. Worth doing once SQL's sandbox has one. |
-| **Rehearse each read in a child with a small heap** | The same code on the same bytes, so what fits there fits here. It decodes everything twice. |
+| Rehearse each read in a child with a small heap | Our second version: the same code on the same bytes, so what fits there fits here. It decodes everything twice. |
+| **Decode in a child with a small heap, and pass the rows back** | The node never parses a tenant's Parquet. A large file may fail after some rows are copied, and the merge then starts again without it. |
 
-CPU for each input file, in a merge of 64 from an in-memory store. One run each on a 32-core machine with a load
+What rehearsal cost: CPU for each input file, in a merge of 64 from an in-memory store. One run each on a 32-core machine with a load
 average of 75 to 110, so the columns compare only roughly. An earlier run with rehearsal took twice as long for 10 columns.
 
 | input | without rehearsal | with it: worker + child |
@@ -71,6 +72,35 @@ average of 75 to 110, so the columns compare only roughly. An earlier run with r
 
 Decoders and decompressors are kept for a whole job, and inputs are fetched 32 at a time. Merges run on platform
 threads, because a virtual thread is not pre-empted and commits would queue behind it.
+
+## Keeping up with tiny files
+
+`bench steady` reached 1,250 and 2,712 files in a partition, against a limit of 500. A CPU profile of a node's compaction
+under that load gave a third to reading footers and pages, a tenth to talking to the child, and 13% to parsing Hadoop's
+default settings from XML, which Iceberg's writer did for every output. So the child now sends rows, a small file goes to it
+with the request, the writer is kept from finding that XML, and outputs under 2,048 rows have no dictionaries.
+
+For one merge from an in-memory store, after warming up. One run each, at a load average of 75 to 120:
+
+| inputs | worker + child CPU, before | after | the worker's allocation, before | after |
+|---|---|---|---|---|
+| 64 of 4 rows, 100 columns | 93 + 45 ms | 31 + 44 ms | 57 MB | 8.2 MB |
+| 64 of 4 rows, 10 columns | 24 + 8 ms | 12 + 9 ms | 9.9 MB | 3.0 MB |
+| 4 of 4 rows, 60 columns | 20 + 4 ms | 8 + 3 ms | 6.9 MB | 2.7 MB |
+| 16 of 20,000 rows, 20 columns | 1,916 + 570 ms | 1,556 + 920 ms | 1,070 MB | 874 MB |
+
+Large files gain nothing in all: encoding the rows costs what the second decoding did. What is left in the child is spread
+through Parquet's footer and page-header parsing, with no one place to cut.
+
+We guessed that the limit was missed for want of throughput. The samples say otherwise. At 400 commits a second on the same
+loaded machine, the busiest table reached 824 files in the first 36 s, and after that at most 276. The first merge in a fresh
+worker and child costs 4.4 s of CPU, against 0.1 s some forty merges later, and at low priority on a full machine that is a long
+wait. Threads now wait briefly for a warm child before they start a cold one, but that did not lower the peak there (814 before):
+all four were started anyway. **That machine has not yet passed the limit.** Warming a child when the node starts is the next thing to try.
+
+Three changes shorten the wait for a turn. A shard is asked again after each turn, and not only at the next poll. A table counts
+as due earlier the more files it has waiting, by at most 30 s, so that a light table cannot starve. And a worker has four threads
+whatever its cores, since a turn on tiny files is largely round trips.
 
 ## Refused output
 

@@ -33,3 +33,18 @@ own row is extended; the judgement notices, and queues it again.
 - **Tenants take turns** in the shard's queues, whose keys put the tenant before the time. In plain time order, a
   tenant that drops a million tables would hold up everyone's expiry. The price is one seek for each tenant with
   anything scheduled, on each poll.
+
+## A manifest that went missing
+
+On an overloaded machine, 1 of 29 Iceberg scans in `bench steady` found a manifest gone. Its hold was 30 s, and the run had not
+recorded how long that scan took, so the cause is unproved. We looked for a way to lose one within a hold, and found none:
+
+- A hold is in the log before the load answers, and log time never runs faster than real time.
+- A rendering is recorded only while its snapshot is readable. The same command refuses a doomed manifest, and stretches the
+  range of every reused one over that snapshot. A refused rendering starts afresh.
+- A manifest is judged by its range as it is then, and waits while any held snapshot lies in it.
+- A cached list could name collected manifests only if its snapshot had stopped being readable, and none becomes readable again.
+- The sweep takes only what is unknown and behind the fence, and the fence stops those from being recorded.
+
+`RandomHoldsTest` now scans every load of a random history until its hold ends. The benchmark says whether a failed scan was within
+its hold, and checks holds apart from scans: 44 such checks passed in two scaled-down runs.
