@@ -8,6 +8,7 @@ import io.tallyhouse.model.TableId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -83,6 +84,20 @@ public final class FileEntries {
             file.withSortOrderId(entry.getSortOrderId());
         }
         return file.build();
+    }
+
+    /** Enough of a data file to judge by these columns' statistics, and far cheaper to make than the whole. */
+    public static DataFile withOnlyMetrics(FileEntry entry, Set<Integer> fieldIds) {
+        FileEntry.Builder slim = FileEntry.newBuilder().setRecordCount(entry.getRecordCount());
+        entry.getColumnsList().stream()
+                .filter(column -> fieldIds.contains(column.getFieldId()))
+                .forEach(slim::addColumns);
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(entry.getPath())
+                .withFormat(format(entry))
+                .withFileSizeInBytes(entry.getSizeBytes())
+                .withMetrics(FileMetrics.toIceberg(slim.build()))
+                .build();
     }
 
     public static DeleteFile toDeleteFile(TableId table, TableLayout layout, FileEntry entry) {

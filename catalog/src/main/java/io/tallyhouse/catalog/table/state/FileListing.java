@@ -35,7 +35,7 @@ final class FileListing {
             choices.add(new OnePartition(scan.getPartition()));
         }
         if (!scan.getFilterJson().isEmpty()) {
-            choices.add(new RowFilter(table.id, layout(table), scan.getFilterJson()));
+            choices.add(new RowFilter(layout(table), scan.getFilterJson()));
         }
         try (EntryCursor cursor =
                 new EntryCursor(table, snapshotId, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {

@@ -2,7 +2,6 @@ package io.tallyhouse.catalog.table.state;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -26,15 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class RowFilter implements FileChoice {
     private record SpecFilter(PartitionSpec spec, Evaluator evaluator, LeadingRange range) {}
 
-    private final TableId table;
     private final TableLayout layout;
     private final Expression filter;
     private final InclusiveMetricsEvaluator bounds;
     private final Set<Integer> fieldIds;
     private final Map<Integer, SpecFilter> specs = new HashMap<>();
 
-    RowFilter(TableId table, TableLayout layout, String filterJson) {
-        this.table = table;
+    RowFilter(TableLayout layout, String filterJson) {
         this.layout = layout;
         try {
             this.filter = Expressions.rewriteNot(ExpressionParser.fromJson(filterJson, layout.schema()));
@@ -70,11 +67,7 @@ final class RowFilter implements FileChoice {
         if (file.getKind() != FileKind.DATA) {
             return true;
         }
-        FileEntry.Builder slim = file.toBuilder().clearColumns();
-        file.getColumnsList().stream()
-                .filter(column -> fieldIds.contains(column.getFieldId()))
-                .forEach(slim::addColumns);
-        return bounds.eval(FileEntries.toDataFile(table, layout, slim.build()));
+        return bounds.eval(FileEntries.withOnlyMetrics(file, fieldIds));
     }
 
     private SpecFilter project(int specId) {
