@@ -96,7 +96,9 @@ We guessed that the limit was missed for want of throughput. The samples say oth
 loaded machine, the busiest table reached 824 files in the first 36 s, and after that at most 276. The first merge in a fresh
 worker and child costs 4.4 s of CPU, against 0.1 s some forty merges later, and at low priority on a full machine that is a long
 wait. Threads now wait briefly for a warm child before they start a cold one, but that did not lower the peak there (814 before):
-all four were started anyway. **That machine has not yet passed the limit.** Warming a child when the node starts is the next thing to try.
+all four were started anyway. One full run on a quiet machine, with rows sent by the child but before the shared children, the
+dictionaries and the ordering by files waiting, reached 696. **No run has yet passed the limit.**
+Warming a child when the node starts is the next thing to try.
 
 Three changes shorten the wait for a turn. A shard is asked again after each turn, and not only at the next poll. A table counts
 as due earlier the more files it has waiting, by at most 30 s, so that a light table cannot starve. And a worker has four threads
