@@ -35,7 +35,7 @@ We did not plant an acknowledgement before the sync: `kill -9` keeps the page ca
 ## Runs
 
 Three nodes with the production JVM flags, on a 32-core machine whose load average from other work was 75 to 150. The
-rates, 30 to 50 commits a second with outages included, say nothing of the product's speed.
+rates, 20 to 50 commits a second with outages included, say nothing of the product's speed.
 
 | seed | faults | commits acknowledged | snapshots read in full | promises broken |
 |---|---|---|---|---|
@@ -43,11 +43,13 @@ rates, 30 to 50 commits a second with outages included, say nothing of the produ
 | 2 | 17 | 8,207 | 926 | none |
 | 3 | 15 | 10,558 | 1,087 | none |
 | 4, without client-side faults | 10 | 12,651 | 1,006 | none |
-RUNS
+| 5 | 25 | 24,795 | 1,721 | none; the run failed on a logged error, and on our mistake with credentials (both below) |
+| 5, shorter, after those fixes | 11 | 5,724 | 475 | none |
 
 ## What was wrong
 
-The runs found nothing. Reading the code found two faults, both in restore, and each was shown by a test before its fix.
+The runs found one small fault: a store that was stopping answered a refill with an internal error, and logged it as a bug.
+It now refuses it as unavailable. Reading the code found two worse ones, both in restore, each shown by a test before its fix.
 
 - **A restore could be refused and then applied.** After losing 50 races it answered 409, which clients take as final for
   the key. A copy on another node, as the Java client sends after half a second, could still land. It now answers 429.
@@ -66,6 +68,13 @@ manifests and data with the load's own, and never renews them, which checks a pr
 At first every client roamed between the nodes. During a pause of 3.8 s only 3 commits were acknowledged, because every
 client soon picked the paused node and waited. A stale read would have had nothing to miss. Now each node has clients that
 never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.
+
+## Left open
+
+- In seed 5 the cluster once took about 90 s to count as fully redundant after one `kill -9` under load, where 10 to 30 s was
+  usual. Commits went on meanwhile. We did not find which backlog was slow.
+- The same run twice logged that no node had a copy of an object that one wanted. We take this for a refill racing with
+  collection, since every read succeeded and the audit was clean, but did not prove it.
 
 ## Not covered
 
