@@ -48,3 +48,12 @@ recorded how long that scan took, so the cause is unproved. We looked for a way 
 
 `RandomHoldsTest` now scans every load of a random history until its hold ends. The benchmark says whether a failed scan was within
 its hold, and checks holds apart from scans: 44 such checks passed in two scaled-down runs.
+
+## Pacing
+
+At first each shard rested after a step for a quarter of the step's time, steps took 384 rows, and a worker could delete
+30,000 objects a second. On a quiet machine that expired 310,000 snapshots and collected 39,000 objects a second, three
+and two times what is needed, and it cost other tables dearly: their p99 rose from about 4 ms to 29 and 48. We had
+assumed that resting in proportion would protect commits. It protects one shard's thread, but 24 shards at once take the
+machine's cores. Steps are now a third of the size and evenly spaced over the whole node, and a worker deletes 8,000 a
+second. [Performance](../docs/performance.md) has the result.

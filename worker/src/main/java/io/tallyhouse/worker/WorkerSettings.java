@@ -11,7 +11,7 @@ public final class WorkerSettings {
     public static final Setting<Duration> LEASE = Setting.seconds(
             "maintenance.lease-seconds", 60, "How long failed or interrupted work waits before it is offered again");
     public static final Setting<Integer> COLLECTION_RATE =
-            Setting.count("collection.objects-per-second", 30_000, "The most objects that one worker deletes a second");
+            Setting.count("collection.objects-per-second", 8_000, "The most objects that one worker deletes a second");
     public static final Setting<Integer> COMPACTION_THREADS =
             Setting.count("compaction.threads", 4, "How many tables one worker compacts at once");
     public static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(

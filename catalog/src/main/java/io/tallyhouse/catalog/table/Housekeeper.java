@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -22,12 +24,13 @@ public final class Housekeeper implements AutoCloseable {
     private static final Duration IDLE_WAIT = Duration.ofMillis(500);
     private static final Duration REPORT_PERIOD = Duration.ofSeconds(2);
 
-    /** Most of a step's time is two round trips, in which the shard is already free for commits. */
-    private static final int REST_DIVISOR = 4;
+    /** About 40,000 snapshots or 14,000 files a second, over all the shards that a node leads. */
+    private static final int STEPS_PER_SECOND = 340;
 
     private final TableShards shards;
     private final Groups groups;
     private final ShardGauges gauges;
+    private final AtomicLong nextStepNanos = new AtomicLong(System.nanoTime());
     private final Set<Integer> attended = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("housekeeper").factory());
@@ -68,10 +71,16 @@ public final class Housekeeper implements AutoCloseable {
         return IDLE_WAIT;
     }
 
-    /** Rests after a step for a share of its time, so a backlog takes less of a shard the busier that shard is. */
     private Duration tidy(int shard) {
-        long startNanos = System.nanoTime();
-        return shards.tidy(shard) ? Duration.ofNanos((System.nanoTime() - startNanos) / REST_DIVISOR) : IDLE_WAIT;
+        return shards.tidy(shard) ? untilNextStep() : IDLE_WAIT;
+    }
+
+    /** Evenly spaced, with no credit for idle time: a burst of steps would show in commits' latency. */
+    private Duration untilNextStep() {
+        long nowNanos = System.nanoTime();
+        long gapNanos = TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
+        long turnNanos = nextStepNanos.updateAndGet(last -> nowNanos + Math.max(0, last + gapNanos - nowNanos));
+        return Duration.ofNanos(turnNanos - nowNanos);
     }
 
     private Duration report() {

@@ -35,7 +35,7 @@ final class ShardUpkeep implements Upkeep {
 
     /** Does one small step of the upkeep that needs no worker, and says whether there was any to do. */
     boolean tidy(int shard) {
-        List<Target> due = due(shard, Queue.TIDY, 32);
+        List<Target> due = due(shard, Queue.TIDY, 16);
         if (!due.isEmpty()) {
             passTurn(
                     shard,
@@ -73,7 +73,7 @@ final class ShardUpkeep implements Upkeep {
     @Override
     public void forget(TableId table, List<ObjectVersion> deleted) {
         // Small commands, since commits wait behind each. An empty list still ends the chore.
-        List<List<ObjectVersion>> batches = deleted.isEmpty() ? List.of(deleted) : Lists.partition(deleted, 256);
+        List<List<ObjectVersion>> batches = deleted.isEmpty() ? List.of(deleted) : Lists.partition(deleted, 64);
         for (List<ObjectVersion> batch : batches) {
             TableCommand.Forget.Builder forget = TableCommand.Forget.newBuilder();
             batch.forEach(object -> forget.addObjects(ObjectWrite.newBuilder()

@@ -1,11 +1,11 @@
 package io.tallyhouse.catalog.table.state;
 
-/** How much more a maintenance command may do. Commits wait behind it, so it stays near a millisecond's work. */
+/** How much more a maintenance command may do. Commits wait behind it, so it stays under a millisecond's work. */
 final class StepBudget {
     /** What retiring or dooming one file costs, in units of deleting one plain row. */
     static final int FILE = 3;
 
-    private int left = 384;
+    private int left = 128;
 
     int left() {
         return Math.max(0, left);
