@@ -41,6 +41,10 @@ declared table. We had expected trouble from encodings and line ends. The silent
 `$9.99`, `5 Jan 2027` and a row of totals still make text columns in a new table. Nothing is lost, and a declared table
 refuses them by line and field.
 
+Re-spelling one file could not show what happens between two. Postcode `10115` made a `double`, and a later request's `02134`
+was stored as 2134; ids `7` and `007` became one. The types that can be guessed now refuse such codes, at the price of refusing
+zero-padded amounts too. `int` and `float` are always declared, so they still take a month written `01`.
+
 Parquet from DuckDB showed that Iceberg's schema conversion makes a UUID `fixed[16]` and throws on `uint64`, and its
 reader is known to take nanoseconds for microseconds. The command therefore spells Parquet's values as JSON, and the
 server checks them like any others. That is slower than adding the file as it is, but it partitions the rows.

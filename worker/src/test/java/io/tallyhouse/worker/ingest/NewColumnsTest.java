@@ -60,6 +60,24 @@ class NewColumnsTest {
     }
 
     @Test
+    void aColumnGuessedToBeNumbersNeverStripsALaterCode() {
+        sender.send(table, "id,zip,phone,exact\n1,10115,4915112345678,0.123456789012345678");
+        sender.refuses(table, "id,zip\n2,02134", "line 2, field 'zip'", "leading zero");
+        sender.refuses(table, "id,phone\n2,+4915112345678", "field 'phone'", "plus sign");
+        sender.refuses(table, "id\n001", "field 'id'", "leading zero");
+        sender.refuses(table, "{'id':2,'exact':'007'}", "field 'exact'", "leading zero");
+        sender.send(table, "id,zip,phone\n0,0.05,+5");
+        assertThat(Sender.rows(table)).contains("0|null|0.05|5.0|null");
+    }
+
+    @Test
+    void aHugeWholeNumberMakesALongEvenIfADoubleHoldsIt() {
+        sender.send(table, "{'id':1,'nanos':1799150400000000000}");
+        sender.send(table, "{'id':2,'nanos':1799150400000000001}");
+        assertThat(Sender.rows(table)).containsExactly("1|null|1799150400000000000", "2|null|1799150400000000001");
+    }
+
+    @Test
     void aSpreadsheetsSpellingsMakeNoSurprisingColumn() {
         sender.send(table, "id,user_id,ratio\n1,7,NaN");
         sender.send(table, "id,User ID,ratio\n2,8,0.5");

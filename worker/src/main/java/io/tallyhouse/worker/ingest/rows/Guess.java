@@ -61,6 +61,10 @@ final class Guess {
         shapes.add(shape);
         if (shape == Shape.NUMBER) {
             numberTypes.removeIf(type -> !fits(value, type));
+            // A double may hold this one by luck, but not its neighbours.
+            if (Numbers.isLongBeyondDoubles(value.text().strip())) {
+                numberTypes.remove(Types.DoubleType.get());
+            }
         }
     }
 

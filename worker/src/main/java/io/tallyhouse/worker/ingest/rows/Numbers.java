@@ -19,7 +19,15 @@ final class Numbers {
     /** Any decimal of this many digits comes back from a double as it was. */
     private static final int DOUBLE_DIGITS = 15;
 
+    private static final long DOUBLE_WHOLE_LIMIT = 1L << 53;
+
     private Numbers() {}
+
+    /** Whether it is a long in the range where doubles skip whole numbers. */
+    static boolean isLongBeyondDoubles(String text) {
+        Long whole = Longs.tryParse(text);
+        return whole != null && (whole > DOUBLE_WHOLE_LIMIT || whole < -DOUBLE_WHOLE_LIMIT);
+    }
 
     static long toLong(String text) {
         Long plain = Longs.tryParse(text);

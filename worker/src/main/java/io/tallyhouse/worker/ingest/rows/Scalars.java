@@ -31,6 +31,7 @@ record Scalars(EventOptions options, boolean semicolons) {
     static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
     private static final Pattern WITH_COMMA = Pattern.compile("[-+]?\\d[\\d.]*,[\\d,.]*\\d");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
+    private static final Pattern CODE = Pattern.compile("[-+]?0\\d[\\d.,]*|\\+\\d{7,}");
     private static final Pattern EPOCH = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Pattern UUID_FORM = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     /** The years 1 to 9999. A time outside them was surely counted in another unit. */
@@ -38,6 +39,9 @@ record Scalars(EventOptions options, boolean semicolons) {
             Range.closedOpen(new BigDecimal("-62135596800e6"), new BigDecimal("253402300800e6"));
 
     Object read(Value value, Type type) {
+        checkArgument(
+                !wouldLoseItsPrefix(value, type),
+                "its leading zero or plus sign would be lost; a code or phone number needs a string column");
         return switch (type) {
             case Types.StringType _ -> utf8(value.isNested() ? value.text() : text(value, Kind.STRING));
             case Types.BooleanType _ -> bool(text(value, Kind.BOOLEAN).strip());
@@ -78,6 +82,15 @@ record Scalars(EventOptions options, boolean semicolons) {
         return options.decimalMark().isEmpty()
                 && (hasComma(cell)
                         || (semicolons && MAYBE_THOUSANDS.matcher(cell).matches()));
+    }
+
+    /** These types may have been guessed from postcodes that happened to have no zero. An int or float was declared. */
+    private static boolean wouldLoseItsPrefix(Value value, Type type) {
+        return value.kind() != Kind.NUMBER
+                && (type instanceof Types.LongType
+                        || type instanceof Types.DoubleType
+                        || type instanceof Types.DecimalType)
+                && CODE.matcher(value.text().strip()).matches();
     }
 
     private String numeral(Value value) {

@@ -54,8 +54,7 @@ final class CsvSyntax implements EventReader.Syntax {
                         "line %d has %d cells, but the header, which must be the first line, has %d"
                                 .formatted(record.line(), record.fields().size(), header.size()));
             }
-            if (header.size() > 1
-                    && record.fields().stream().allMatch(cell -> text(cell).equals(cell.name()))) {
+            if (header.size() > 1 && record.fields().stream().allMatch(CsvSyntax::repeatsItsName)) {
                 throw Failure.INVALID.because("line %d repeats the header".formatted(record.line()));
             }
             return record;
@@ -95,6 +94,13 @@ final class CsvSyntax implements EventReader.Syntax {
                 || (header.size() != 1
                         && record.fields().size() == 1
                         && text(record.fields().getFirst()).isEmpty());
+    }
+
+    /** Where two files were joined, the second's byte order mark precedes its header, and hides any quote. */
+    private static boolean repeatsItsName(Event.Field cell) {
+        String text = text(cell);
+        return cell.name()
+                .equals(text.startsWith("\uFEFF") ? CharMatcher.is('"').trimFrom(text.substring(1)) : text);
     }
 
     private static List<String> names(Event record) {
