@@ -97,6 +97,7 @@ class TextTest {
         sender.refuses(table, "1,Zoë\n2,Al", "must be a header");
         sender.refuses(table, "Zoë,eu\nAl,us", "must be a header");
         sender.refuses(table, "id,name\n1,a\nid,name\n2,b", "line 3 repeats the header");
+        sender.refuses(table, "name,city\na,b\nName,CITY\nc,d", "line 3 repeats the header");
         sender.refuses(table, "\uFEFFname,city\na,b\n\uFEFFname,city\nc,d", "line 3 repeats the header");
         sender.refuses(table, "\uFEFF'name','city'\na,b\n\uFEFF'name','city'\nc,d", "line 3 repeats the header");
         sender.refuses(table, "id,name;price\n1,a;2", "delimiter");

@@ -100,7 +100,8 @@ final class CsvSyntax implements EventReader.Syntax {
     private static boolean repeatsItsName(Event.Field cell) {
         String text = text(cell);
         return cell.name()
-                .equals(text.startsWith("\uFEFF") ? CharMatcher.is('"').trimFrom(text.substring(1)) : text);
+                .equalsIgnoreCase(
+                        text.startsWith("\uFEFF") ? CharMatcher.is('"').trimFrom(text.substring(1)) : text);
     }
 
     private static List<String> names(Event record) {
