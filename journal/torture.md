@@ -65,6 +65,10 @@ promised 60. The fault was the test's. It read with credentials that it had fetc
 of the load; two tables' credentials expired within 0.3 s of each other, though their loads were 8 s apart. It now reads
 manifests and data with the load's own, and never renews them, which checks a promise that the first version did not.
 
+An independent check of that change agreed, but found that it also excused any writer whose credentials the store called
+expired, without looking at a clock. The client now renews and resends in that case, and the excuse holds only when the
+client's own clock agrees. Tokens last a day in these runs, so renewing one during a fault is not exercised.
+
 At first every client roamed between the nodes. During a pause of 3.8 s only 3 commits were acknowledged, because every
 client soon picked the paused node and waited. A stale read would have had nothing to miss. Now each node has clients that
 never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.

@@ -24,6 +24,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -119,13 +120,37 @@ public final class Storage {
         return send("GET", location, range, BodyPublishers.noBody(), length).body();
     }
 
+    /** An outage can hold a request up until its credentials have run out. */
     private HttpResponse<byte[]> send(
             String method, String location, Map<String, String> headers, BodyPublisher body, long bytes) {
+        for (boolean renewed = false; ; renewed = true) {
+            StorageKeys current = keys.get();
+            try {
+                return send(current, method, location, headers, body, bytes);
+            } catch (RequestException refused) {
+                Instant expiry = current.credentials().expiresAt();
+                if (refused.failure() != Failure.INVALID || Instant.now().isBefore(expiry)) {
+                    throw refused;
+                }
+                if (renewed) {
+                    throw Failure.EXPIRED.because(location + ": the credentials ran out at " + expiry, refused);
+                }
+                keys.discard(current);
+            }
+        }
+    }
+
+    private HttpResponse<byte[]> send(
+            StorageKeys current,
+            String method,
+            String location,
+            Map<String, String> headers,
+            BodyPublisher body,
+            long bytes) {
         if (!location.startsWith(TableId.BUCKET_URI)) {
             throw Failure.INVALID.because(location + " is not under " + TableId.BUCKET_URI);
         }
         Route route = Route.ROOT.to(location.substring("s3://".length()).split("/", -1));
-        StorageKeys current = keys.get();
         Exchange exchange = new Exchange(
                 Resend.FREELY,
                 Exchange.timeToMove(bytes),

@@ -40,9 +40,9 @@ final class Patient {
                         || (cause instanceof RequestException refusal && refusal.failure() == Failure.UNAVAILABLE));
     }
 
-    /** A writer's credentials last only a minute here, so a fault can hold up an upload until they have expired. */
+    /** A fault can outlast an engine's credentials, which last a minute here. The client says so only if its clock agrees. */
     static boolean isExcused(RuntimeException failure) {
-        return isOutage(failure) || String.valueOf(failure.getMessage()).contains("the credentials expired");
+        return isOutage(failure) || String.valueOf(failure.getMessage()).contains("the credentials ran out at");
     }
 
     /** Runs numbered callers at once, and waits for them all. */
