@@ -45,6 +45,7 @@ rates, 20 to 50 commits a second with outages included, say nothing of the produ
 | 4, without client-side faults | 10 | 12,651 | 1,006 | none |
 | 5 | 25 | 24,795 | 1,721 | none; the run failed on a logged error, and on our mistake with credentials (both below) |
 | 5, shorter, after those fixes | 11 | 5,724 | 475 | none |
+| 5, full length, with receipts, admission and batched writes | 31 | 34,396 | 2,509 | none |
 
 ## What was wrong
 
@@ -80,7 +81,15 @@ never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.
 - The same run twice logged that no node had a copy of an object that one wanted. We take this for a refill racing with
   collection, since every read succeeded and the audit was clean, but did not prove it.
 
+## Power loss on separate machines
+
+Torture cannot lose unsynced writes, so we ran `bench commit --url ... --rate 300 --tables 200 --live-uploads` once for
+95 s against three virtual machines of 4 cores whose disks drop unsynced writes when the power is cut. One lost power,
+then all three at once, each coming back without its mark, and then one was cut off for 6 s. All 23,825 acknowledged
+commits were there exactly once, 318 of unknown outcome having been resent. The benchmark never retries, so 3,881
+commits were missed during the outages, most of them because their upload went to a node that was down.
+
 ## Not covered
 
-Lost unsynced writes, clock steps, slow and full disks, position deletes, schema changes, multipart uploads, five nodes,
+By torture itself: lost unsynced writes, clock steps, slow and full disks, position deletes, schema changes, multipart uploads, five nodes,
 damage to the sorted files of the store's index, and separate machines. Damage strikes only one node in a run.
