@@ -46,6 +46,7 @@ rates, 20 to 50 commits a second with outages included, say nothing of the produ
 | 5 | 25 | 24,795 | 1,721 | none; the run failed on a logged error, and on our mistake with credentials (both below) |
 | 5, shorter, after those fixes | 11 | 5,724 | 475 | none |
 | 5, full length, with receipts, admission and batched writes | 31 | 34,396 | 2,509 | none |
+| 6 | 11 | 14,112 | | **the cluster stopped and did not recover** (below); we ended the run, so its record was not judged |
 
 ## What was wrong
 
@@ -58,6 +59,18 @@ It now refuses it as unavailable. Reading the code found two worse ones, both in
 - **A restore could overwrite the wrong table.** Restores, pins and tags accepted a `table-uuid` in the body, as commits
   do, and ignored it. Only the one in the query counted. The Java client sends both, which hid it. Torture now tries this
   on every re-created table.
+
+## Still open: an empty disk, then a reboot
+
+Seed 6 (`--seconds 300`) emptied one node's disk, and cut another's power a second after the first had started again.
+Nothing was committed from then on. The rebooted node must hear from both its peers before it votes; the empty one has no
+history to tell, and needs a leader to get any. This is the price named in [coming-back.md](coming-back.md), one disk gone
+and one unproven, but we had thought of it only for a machine that is dead. Started with `--vouch` on the rebooted node,
+the same directories served within 5 s, every shard became healthy, and the audit was clean.
+
+Waiting buys nothing here, since the lost copy will never return. An empty disk is only the oldest possible copy, and an
+old copy beside a rebooted node does recover by itself. So an empty node could count as heard, with an empty log, in both
+the replicas and the store. That changes the recovery rule, and is not built. The test is unchanged, and this seed fails.
 
 ## Our mistakes
 
