@@ -17,6 +17,8 @@ import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -85,6 +88,40 @@ class CommitsIT {
             }
         }
         assertThat(Events.readIds(table)).containsExactlyInAnyOrderElementsOf(winners);
+    }
+
+    @Test
+    void sixtyFourWritersWithATableEachAreNeverRefused() throws Exception {
+        List<Callable<Void>> writers = new ArrayList<>();
+        for (int writer = 0; writer < 64; writer++) {
+            Table own = tenant.createTable(
+                    TableIdentifier.of(Events.NAMESPACE, "t" + writer),
+                    Events.SCHEMA,
+                    PartitionSpec.unpartitioned(),
+                    Map.of());
+            URI url = CLUSTER.nodes()
+                    .get(writer % 3)
+                    .url()
+                    .resolve(commitsPath().replace("/tables/events/", "/tables/t" + writer + "/"));
+            List<String> bodies = LongStream.range(0, 5)
+                    .mapToObj(base -> Commit.append(own.write(Events.rows(base)))
+                            .onBase(base)
+                            .toJson(own.uuid(), _ -> own.spec())
+                            .toString())
+                    .toList();
+            writers.add(() -> {
+                for (String body : bodies) {
+                    HttpResponse<String> reply = RawHttp.send("POST", url, tenant.token(), body);
+                    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+                }
+                return null;
+            });
+        }
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> writer : threads.invokeAll(writers)) {
+                writer.get();
+            }
+        }
     }
 
     @Test
