@@ -55,6 +55,12 @@ But a forgotten object keeps the time at which it was written. The table records
 written after it cannot be one of the forgotten. Fresh uploads always are, so the first attempt claims position zero,
 and only a commit of old files is ever sent back.
 
+We guessed that five checks would always do. They did not: `bench scale` uploads its files beforehand, so on its hottest
+tables many commits name files older than ones already compacted and collected. The collector forgets them in a quick run
+of small commands, each of which overtakes a check, and 33 of 300,000 commits were refused with 429. A commit now goes on
+checking for 2 s. That waits the burst out rather than avoiding it. The exact rule, not built, is to remember when each
+object became known: a file that was unknown at the last attempt can only have been forgotten if it was added since.
+
 ## Request keys
 
 A key must last an hour or as long as its snapshot, whichever is longer. A second index ordered by time would cost

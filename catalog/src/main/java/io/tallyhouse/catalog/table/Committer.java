@@ -29,7 +29,10 @@ import java.util.random.RandomGenerator;
 
 /** The path of a commit up to the log: plan it, find its files in the store, propose it. */
 final class Committer implements Commits {
-    private static final int MAX_CHECKS = 5;
+    /** A collector forgets files in bursts, during which every check is overtaken; a commit outlasts one. */
+    private static final Duration CHECKING_PATIENCE = Duration.ofSeconds(2);
+
+    private static final int LEAST_CHECKS = 5;
 
     private final ShardClient shards;
     private final StoreChecks store;
@@ -153,7 +156,10 @@ final class Committer implements Commits {
     /** The first attempt claims index zero, which is true of any check and is enough for files uploaded lately. */
     private static TableReply withRechecks(LongFunction<TableReply> attempt) {
         long checkedAtIndex = 0;
-        for (int checks = 0; checks < MAX_CHECKS; checks++) {
+        long startNanos = System.nanoTime();
+        for (int checks = 0;
+                checks < LEAST_CHECKS || System.nanoTime() - startNanos < CHECKING_PATIENCE.toNanos();
+                checks++) {
             TableReply reply = attempt.apply(checkedAtIndex);
             checkedAtIndex = reply.getRecheckAtIndex();
             if (checkedAtIndex == 0) {
