@@ -46,6 +46,7 @@ rates, 20 to 50 commits a second with outages included, say nothing of the produ
 | 5 | 25 | 24,795 | 1,721 | none; the run failed on a logged error, and on our mistake with credentials (both below) |
 | 5, shorter, after those fixes | 11 | 5,724 | 475 | none |
 | 5, full length, with receipts, admission and batched writes | 31 | 34,396 | 2,509 | none |
+| 5, full length, with paced cleanup | 31 | 32,522 | 2,282 | none |
 | 6 | 11 | 14,112 | | **the cluster stopped and did not recover** (below); we ended the run, so its record was not judged |
 
 ## What was wrong
