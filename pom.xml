@@ -28,6 +28,7 @@
     <module>gateway</module>
     <module>client</module>
     <module>worker</module>
+    <module>query</module>
     <module>node</module>
     <module>bench</module>
     <module>tests</module>

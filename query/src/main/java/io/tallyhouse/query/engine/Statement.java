@@ -1,0 +1,12 @@
+package io.tallyhouse.query.engine;
+
+import java.util.UUID;
+
+/**
+ * One statement, the same on every attempt.
+ *
+ * @param id the query's id, a UUIDv7
+ * @param tenantId what keeps tenants' processes apart; unlike a name, it is never reused
+ * @param namespace where tables named without one are looked for, or empty
+ */
+public record Statement(UUID id, String tenantId, String sql, String namespace) {}
