@@ -105,6 +105,11 @@ public final class LocalCluster implements AutoCloseable {
         return processes.find(node);
     }
 
+    /** Adds these variables to the node's environment, from its next start. */
+    public void setEnvironment(String node, Map<String, String> variables) {
+        processes.setEnvironment(node, variables);
+    }
+
     /** Starts one node, if it is down, without waiting for it to serve. */
     public synchronized void start(String node, String... options) throws IOException {
         if (process(node).isEmpty()) {

@@ -41,11 +41,16 @@ final class NodeProcesses {
     private final Lifetime lifetime;
     private final List<String> jvmOptions;
     private final Map<String, Process> children = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
 
     NodeProcesses(Layout layout, Lifetime lifetime, List<String> jvmOptions) {
         this.layout = layout;
         this.lifetime = lifetime;
         this.jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    void setEnvironment(String node, Map<String, String> variables) {
+        environments.put(node, Map.copyOf(variables));
     }
 
     void start(String node, List<String> options) throws IOException {
@@ -78,6 +83,7 @@ final class NodeProcesses {
                         ProcessBuilder.Redirect.appendTo(layout.logFile(node).toFile()));
         // Not an argument: the JDK reads only the first page of another process's command line.
         builder.environment().put("CLASSPATH", absoluteClassPath());
+        builder.environment().putAll(environments.getOrDefault(node, Map.of()));
         if (lifetime == Lifetime.DETACHED) {
             builder.redirectInput(new File("/dev/null"));
         } else {
