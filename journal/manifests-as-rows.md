@@ -57,9 +57,13 @@ and only a commit of old files is ever sent back.
 
 We guessed that five checks would always do. They did not: `bench scale` uploads its files beforehand, so on its hottest
 tables many commits name files older than ones already compacted and collected. The collector forgets them in a quick run
-of small commands, each of which overtakes a check, and 33 of 300,000 commits were refused with 429. A commit now goes on
-checking for 2 s. That waits the burst out rather than avoiding it. The exact rule, not built, is to remember when each
-object became known: a file that was unknown at the last attempt can only have been forgotten if it was added since.
+of small commands, each of which overtakes a check, and 33 of 300,000 commits were refused with 429. Checking on for 2 s
+hid that, but only waited the burst out.
+
+Each object's row now records when it became known, and the table keeps the latest such position among those that it has
+forgotten. A file that was unknown at a check can only have been forgotten if it was added since, so older garbage overtakes no
+recheck. We first assumed that being sent back proves a commit's files unknown. It proves that of one file: the shard stops at the
+first, and a later one may be doomed but still in the store. So a recheck asks the table about all of them, and then the store.
 
 ## Request keys
 

@@ -29,13 +29,12 @@ import java.util.random.RandomGenerator;
 
 /** The path of a commit up to the log: plan it, find its files in the store, propose it. */
 final class Committer implements Commits {
-    /** A collector forgets files in bursts, during which every check is overtaken; a commit outlasts one. */
-    private static final Duration CHECKING_PATIENCE = Duration.ofSeconds(2);
-
-    private static final int LEAST_CHECKS = 5;
+    /** A check is repeated only if a file was added, removed, expired and collected while it ran. */
+    private static final int MAX_CHECKS = 5;
 
     private final ShardClient shards;
     private final StoreChecks store;
+    private final Rechecks rechecks;
     private final Tables tables;
     private final Pins pins;
     private final RandomGenerator random;
@@ -43,6 +42,7 @@ final class Committer implements Commits {
     Committer(ShardClient shards, StoreChecks store, Tables tables, Pins pins, RandomGenerator random) {
         this.shards = shards;
         this.store = store;
+        this.rechecks = new Rechecks(shards, store);
         this.tables = tables;
         this.pins = pins;
         this.random = random;
@@ -80,12 +80,10 @@ final class Committer implements Commits {
     @Override
     public Rendering recordRendering(TableId table, RenderingDraft draft) {
         return withRechecks(checkedAtIndex -> {
-                    if (checkedAtIndex != 0) {
-                        store.recheckObjects(table, List.of(draft));
-                    }
+                    RenderingDraft checked = checkedAtIndex == 0 ? draft : rechecks.checked(table, draft);
                     return shards.execute(command(target(table))
                             .setRecordRendering(TableCommand.Record.newBuilder()
-                                    .setDraft(draft)
+                                    .setDraft(checked)
                                     .setCheckedAtIndex(checkedAtIndex)));
                 })
                 .getRendering();
@@ -118,11 +116,12 @@ final class Committer implements Commits {
     }
 
     private TableCommand.Land prepare(TableId table, Commit commit, boolean revived, long checkedAtIndex) {
-        CommitPlan plan = new CommitPlan(commit, revived);
+        CommitPlan plan =
+                new CommitPlan(checkedAtIndex == 0 ? commit : rechecks.checkRenderings(table, commit), revived);
         if (checkedAtIndex == 0) {
             plan.acceptKnownUploads();
         } else {
-            store.recheckObjects(table, commit.getRenderingsList());
+            rechecks.requireUnknown(table, plan.uncheckedFiles());
         }
         store.completeFiles(table, plan.uncheckedFiles());
         TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
@@ -156,10 +155,7 @@ final class Committer implements Commits {
     /** The first attempt claims index zero, which is true of any check and is enough for files uploaded lately. */
     private static TableReply withRechecks(LongFunction<TableReply> attempt) {
         long checkedAtIndex = 0;
-        long startNanos = System.nanoTime();
-        for (int checks = 0;
-                checks < LEAST_CHECKS || System.nanoTime() - startNanos < CHECKING_PATIENCE.toNanos();
-                checks++) {
+        for (int checks = 0; checks < MAX_CHECKS; checks++) {
             TableReply reply = attempt.apply(checkedAtIndex);
             checkedAtIndex = reply.getRecheckAtIndex();
             if (checkedAtIndex == 0) {

@@ -6,7 +6,6 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.MetadataObject;
-import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -38,10 +37,7 @@ record StoreChecks(ObjectStore store) {
     }
 
     /** The caller has just written or read these, so they are looked for only when the shard asks for a recheck. */
-    void recheckObjects(TableId table, List<RenderingDraft> drafts) {
-        List<MetadataObject> objects = drafts.stream()
-                .flatMap(draft -> draft.getNewObjectsList().stream())
-                .toList();
+    void recheckObjects(TableId table, List<MetadataObject> objects) {
         for (List<MetadataObject> batch : Lists.partition(objects, KEYS_PER_CALL)) {
             List<StoredObject> found = find(table, Lists.transform(batch, MetadataObject::getPath));
             for (int index = 0; index < batch.size(); index++) {

@@ -19,13 +19,18 @@ final class KnownObjects {
                     "file '%s' was uploaded too long ago to be committed; upload it again under a new name"
                             .formatted(path));
         }
-        // A forgotten object kept its write time, so a newer upload cannot be one. That spares nearly every recheck.
-        if (checkedAtIndex < table.row.getForgotAtIndex() && writtenWallMs <= table.row.getForgotWrittenWallMs()) {
+        // A forgotten object kept its write time, so a newer upload cannot be one. Nor can a file that was unknown
+        // at its check, unless something has been both added and forgotten since.
+        if (writtenWallMs <= table.row.getForgotWrittenWallMs()
+                && checkedAtIndex <= table.row.getForgotKnownAtIndex()) {
             throw TryAgain.afterRecheck(table.now.index());
         }
     }
 
     static void put(TableEdit table, String path, PathRow.Builder object) {
+        if (object.getKnownAtIndex() == 0) {
+            object.setKnownAtIndex(table.now.index());
+        }
         table.put(table.key(RowKind.PATH).add(path), object.build());
     }
 
@@ -62,7 +67,7 @@ final class KnownObjects {
                 table.delete(table.key(RowKind.DOOMED).add(each.getPath()));
                 row.setDoomedObjects(row.getDoomedObjects() - 1)
                         .setLastForgottenPath(each.getPath())
-                        .setForgotAtIndex(table.now.index())
+                        .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), object.getKnownAtIndex()))
                         .setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), object.getWrittenWallMs()));
             }
         }
