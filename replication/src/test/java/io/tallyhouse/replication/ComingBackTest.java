@@ -56,9 +56,44 @@ class ComingBackTest {
         assertThat(cluster.countOn("b")).isEqualTo(60);
     }
 
-    /** B hears of A's log, but A dies before B has it. B must not then back C's shorter one, nor its own. */
+    /** C is down; A and B commit; A's disk is emptied and B reboots, so only B has the commands and cannot prove it. */
+    @Test
+    void anEmptyDiskAndARebootedOneRecoverTogether() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.node("c").crash();
+        cluster.fill("a", 20);
+        cluster.node("a").crash();
+        cluster.node("a").wipe();
+        cluster.node("b").losePower();
+        cluster.start("a", "b", "c");
+
+        cluster.awaitHealthy();
+        assertThat(cluster.countOn("a")).isEqualTo(20);
+    }
+
+    /** B must not back C's shorter log, nor its own. */
     @Test
     void aRecoveredReplicaBacksNoLogBelowWhatItHeard() throws IOException {
+        letAnOldDiskHearOfALogThatThenDies();
+
+        assertNoLeader("c");
+        cluster.network.heal();
+        cluster.start("a");
+        assertThat(cluster.countOn("b")).isEqualTo(20);
+    }
+
+    @Test
+    void aGroupThatKnowsItLostCommittedCommandsStaysDown() throws IOException {
+        letAnOldDiskHearOfALogThatThenDies();
+        cluster.node("a").wipe();
+        cluster.network.heal();
+        cluster.start("a");
+
+        assertNoLeader("c");
+    }
+
+    /** B hears of A's log, but A dies before B has it. */
+    private void letAnOldDiskHearOfALogThatThenDies() throws IOException {
         cluster = TestCluster.ofThree(directory, Map.of());
         TestNode b = cluster.node("b");
         b.pause();
@@ -76,11 +111,6 @@ class ComingBackTest {
         cluster.start("b", "c");
         TestCluster.eventually().until(() -> b.waitingGroups() == 0);
         cluster.node("a").crash();
-
-        assertNoLeader("c");
-        cluster.network.heal();
-        cluster.start("a");
-        assertThat(cluster.countOn("b")).isEqualTo(20);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.raft.GroupContext;
+import io.tallyhouse.replication.raft.LogPoints;
 import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.RemovedException;
 import io.tallyhouse.replication.rows.RowStore;
@@ -116,15 +117,19 @@ final class Session {
     }
 
     Standing standing() {
-        if (raft != null) {
-            return raft.standing();
-        }
         ReplicaState state = context.log().state();
+        if (raft != null) {
+            return raft.standing().toBuilder()
+                    .setHeardCommitted(state.getHeardCommitted())
+                    .build();
+        }
         Standing.Builder standing = Standing.newBuilder()
                 .setSelf(context.self())
                 .setHasHistory(state.getHasHistory())
                 .setTerm(state.getTerm())
-                .setFloor(state.getFloor());
+                .setFloor(state.getFloor())
+                .setRecovering(state.getRecovering())
+                .setHeardCommitted(state.getHeardCommitted());
         return (stored == null ? standing : stored.describe(standing)).build();
     }
 
@@ -179,8 +184,13 @@ final class Session {
             context.log().afterSync(() -> done.complete(null));
         } else if (raft == null) {
             recovery.judge(own, answers).ifPresent(verdict -> resume(stored, verdict));
-        } else {
-            leader.ifPresent(this::takePlace);
+        } else if (leader.isPresent()) {
+            takePlace(leader.get());
+        } else if (Attendance.isBelowFloor(own)) {
+            // The floor may be an entry that was never committed, on a disk that has been lost since.
+            Recovery.weigh(own, answers)
+                    .filter(verdict -> LogPoints.ORDER.compare(verdict.floor(), own.getFloor()) < 0)
+                    .ifPresent(verdict -> resume(stored, verdict));
         }
     }
 
@@ -201,17 +211,14 @@ final class Session {
 
     /** A vote for itself stands for whichever vote it may have cast in that term. */
     private void resume(StoredReplica from, Recovery.Verdict verdict) {
-        if (raft != null) {
-            context.log().update(state -> state.setFloor(verdict.floor()));
-            return;
+        context.log().update(state -> state.setFloor(verdict.floor()).setHeardCommitted(verdict.committedIndex()));
+        if (raft == null) {
+            Member self = context.self();
+            context.log()
+                    .update(state ->
+                            state.setRecovering(false).setTerm(verdict.term()).setVotedFor(self));
+            run(from);
         }
-        Member self = context.self();
-        context.log()
-                .update(state -> state.setRecovering(false)
-                        .setFloor(verdict.floor())
-                        .setTerm(verdict.term())
-                        .setVotedFor(self));
-        run(from);
     }
 
     private void run(StoredReplica from) {

@@ -22,18 +22,48 @@ class RecoveryTest {
 
         assertThat(recovery.judge(own, List.of(standing("b", members, 2, 9)))).isEmpty();
         assertThat(recovery.judge(own, List.of(standing("b", members, 2, 9), standing("c", members, 3, 7))))
-                .contains(new Recovery.Verdict(3, LogPoints.of(3, 7)));
+                .contains(new Recovery.Verdict(3, LogPoints.of(3, 7), 0));
     }
 
     @Test
-    void aPeerThatLostItsDiskDoesNotCount() {
+    void aPeerThatLostItsDiskCountsAsAnEmptyLogButNotForTheThirdVoter() {
         Members members = voters("abc");
-        Standing wiped = Standing.newBuilder()
-                .setSelf(member("c").toBuilder().setIncarnation(2))
-                .build();
+        Standing own = standing("a", members, 1, 5);
 
-        assertThat(recovery.judge(standing("a", members, 1, 5), List.of(standing("b", members, 1, 5), wiped)))
-                .isEmpty();
+        assertThat(recovery.judge(own, List.of(wiped("c")))).isEmpty();
+        assertThat(recovery.judge(own, List.of(standing("b", members, 1, 7), wiped("c"))))
+                .contains(new Recovery.Verdict(1, LogPoints.of(1, 7), 0));
+    }
+
+    @Test
+    void aMajorityThatIsKnownToHaveLostDataEndsNoRecovery() {
+        Members members = voters("abc");
+        Standing own = standing("a", members, 1, 5);
+        Standing heardOfMore =
+                standing("b", members, 1, 5).toBuilder().setHeardCommitted(6).build();
+
+        assertThat(recovery.judge(own, List.of(wiped("b"), wiped("c")))).isEmpty();
+        assertThat(recovery.judge(own, List.of(heardOfMore, wiped("c")))).isEmpty();
+    }
+
+    /** The silent one and two old disks may have committed what nobody else has. */
+    @Test
+    void twoOfFiveThatMayBothHaveForgottenNeedAllTheOthers() {
+        Members members = voters("abcde");
+        Standing own = standing("a", members, 1, 5);
+        Standing belowFloor = standing("b", members, 1, 5).toBuilder()
+                .setFloor(LogPoints.of(1, 6))
+                .build();
+        Standing recovering =
+                standing("b", members, 1, 5).toBuilder().setRecovering(true).build();
+
+        for (Standing second : List.of(belowFloor, recovering, wiped("b"))) {
+            List<Standing> answers =
+                    new ArrayList<>(List.of(second, standing("c", members, 1, 5), standing("d", members, 1, 5)));
+            assertThat(Recovery.weigh(own, answers)).isEmpty();
+            answers.add(standing("e", members, 1, 9));
+            assertThat(Recovery.weigh(own, answers)).contains(new Recovery.Verdict(1, LogPoints.of(1, 9), 0));
+        }
     }
 
     @Test
@@ -44,7 +74,7 @@ class RecoveryTest {
 
         assertThat(recovery.judge(own, answers)).isEmpty();
         answers.add(standing("d", voters("abd"), 2, 11));
-        assertThat(recovery.judge(own, answers)).contains(new Recovery.Verdict(2, LogPoints.of(2, 11)));
+        assertThat(recovery.judge(own, answers)).contains(new Recovery.Verdict(2, LogPoints.of(2, 11), 0));
     }
 
     @Test
@@ -84,7 +114,7 @@ class RecoveryTest {
                         answers.stream()
                                 .map(answer -> answer.toBuilder().setTerm(5).build())
                                 .toList()))
-                .contains(new Recovery.Verdict(5, LogPoints.of(4, 9)));
+                .contains(new Recovery.Verdict(5, LogPoints.of(4, 9), 0));
     }
 
     private static Standing standing(String node, Members members, int term, long index) {
@@ -94,6 +124,12 @@ class RecoveryTest {
                 .setLast(LogPoints.of(term, index))
                 .setCommitted(members)
                 .setEffective(members)
+                .build();
+    }
+
+    private static Standing wiped(String node) {
+        return Standing.newBuilder()
+                .setSelf(member(node).toBuilder().setIncarnation(2))
                 .build();
     }
 
