@@ -28,7 +28,9 @@ public final class DiskMark implements Closeable {
     public static Path fileFor(Path dataDirectory) {
         String owner = System.getProperty("user.name") + ":"
                 + dataDirectory.toAbsolutePath().normalize();
-        return Path.of("/dev/shm", "tallyhouse-mark-" + Hashing.sha256().hashString(owner, UTF_8));
+        return dataDirectory
+                .getFileSystem()
+                .getPath("/dev/shm", "tallyhouse-mark-" + Hashing.sha256().hashString(owner, UTF_8));
     }
 
     /** Whether a directory whose last sync wrote this stamp has everything that was ever acknowledged from it. */

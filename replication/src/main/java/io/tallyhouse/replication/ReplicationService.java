@@ -7,6 +7,8 @@ import io.tallyhouse.replication.platform.SystemPlatform;
 import io.tallyhouse.replication.replica.LocalReplicas;
 import io.tallyhouse.replication.route.ReplicaControl;
 import io.tallyhouse.replication.route.Router;
+import io.tallyhouse.replication.rows.Databases;
+import io.tallyhouse.replication.rows.RocksTuning;
 import io.tallyhouse.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,20 +38,34 @@ public final class ReplicationService implements AutoCloseable {
     /** Opens the shared log under {@code directory}. No replica runs until it is {@linkplain Replicas#host hosted}. */
     public static ReplicationService start(
             Path directory, Transport transport, Settings settings, MeterRegistry metrics) {
-        return start(directory, transport, settings, metrics, new SystemPlatform(settings, InstantSource.system()));
+        return start(
+                directory,
+                transport,
+                settings,
+                metrics,
+                new SystemPlatform(settings, InstantSource.system()),
+                new RocksTuning(settings));
     }
 
-    /** Runs on the given threads and clocks, which it closes when it is closed. */
+    /** Runs on the given threads, clocks and databases, which it closes when it is closed. */
     public static ReplicationService start(
-            Path directory, Transport transport, Settings settings, MeterRegistry metrics, Platform platform) {
+            Path directory,
+            Transport transport,
+            Settings settings,
+            MeterRegistry metrics,
+            Platform platform,
+            Databases databases) {
         try {
             ReplicationService service = new ReplicationService(
-                    new LocalReplicas(directory, transport, settings, platform, metrics), transport, platform);
+                    new LocalReplicas(directory, transport, settings, platform, databases, metrics),
+                    transport,
+                    platform);
             service.local.start();
             service.router.start();
             return service;
         } catch (IOException problem) {
             platform.close();
+            databases.close();
             throw new UncheckedIOException("cannot open " + directory + ": " + problem.getMessage(), problem);
         }
     }

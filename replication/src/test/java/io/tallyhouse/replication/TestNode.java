@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.rows.RocksTuning;
 import io.tallyhouse.transport.InProcessNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,7 +38,12 @@ final class TestNode {
         platform = new FaultyPlatform(settings);
         metrics = new SimpleMeterRegistry();
         service = ReplicationService.start(
-                directory, new LossyTransport(network.join(id), () -> losesRaftMessages), settings, metrics, platform);
+                directory,
+                new LossyTransport(network.join(id), () -> losesRaftMessages),
+                settings,
+                metrics,
+                platform,
+                new RocksTuning(settings));
         running = true;
         losesRaftMessages = false;
     }

@@ -31,6 +31,17 @@ final class Models {
             return this;
         }
 
+        /** A message's own hash differs from run to run, and with it would the order of MicroRaft's maps. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode(member.getIncarnation());
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Endpoint that && member.equals(that.member);
+        }
+
         @Override
         public String toString() {
             return member.getNode() + "#" + HexFormat.of().toHexDigits(member.getIncarnation());

@@ -17,7 +17,7 @@ import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.Replies;
 import io.tallyhouse.replication.raft.WallClock;
-import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.Probe;
@@ -57,10 +57,15 @@ public final class LocalReplicas implements AutoCloseable {
     private final WallClock wallClock;
     private final CopyPace pace;
     private final SharedLog log;
-    private final RocksTuning tuning;
+    private final Databases databases;
 
     public LocalReplicas(
-            Path directory, Transport transport, Settings settings, Platform platform, MeterRegistry metrics)
+            Path directory,
+            Transport transport,
+            Settings settings,
+            Platform platform,
+            Databases databases,
+            MeterRegistry metrics)
             throws IOException {
         this.directory = directory;
         this.transport = transport;
@@ -70,7 +75,7 @@ public final class LocalReplicas implements AutoCloseable {
         this.wallClock = new WallClock(platform);
         this.pace = new CopyPace(settings.get(ReplicationSettings.COPY_BYTES_PER_SECOND), platform::nanoTime);
         this.log = SharedLog.open(directory.resolve("log"), settings, platform, metrics);
-        this.tuning = new RocksTuning(settings);
+        this.databases = databases;
     }
 
     public void start() {
@@ -128,7 +133,7 @@ public final class LocalReplicas implements AutoCloseable {
         if (!replicas.containsKey(group)) {
             GroupContext context = new GroupContext(
                     group, machine, log.group(group), transport, platform, wallClock, leaderTimeout, metrics);
-            Replica replica = new Replica(context, nodes, directory(group), tuning, pace, retirement(group));
+            Replica replica = new Replica(context, nodes, directory(group), databases, pace, retirement(group));
             replicas.put(group, replica);
             replica.start();
         }
@@ -171,7 +176,7 @@ public final class LocalReplicas implements AutoCloseable {
     @Override
     public void close() throws IOException {
         log.close();
-        tuning.close();
+        databases.close();
     }
 
     private CompletableFuture<?> retirement(int group) {

@@ -11,7 +11,7 @@ import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.RemovedException;
 import io.tallyhouse.replication.raft.Replies;
-import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
@@ -63,12 +63,12 @@ public final class Replica {
             GroupContext context,
             List<String> nodes,
             Path directory,
-            RocksTuning tuning,
+            Databases databases,
             CopyPace pace,
             CompletableFuture<?> predecessor) {
         this.context = context;
         this.nodes = nodes;
-        this.files = new RowFiles(directory, tuning);
+        this.files = new RowFiles(directory, databases);
         this.pace = pace;
         this.copySource = new CopySource(context, files.outgoing());
         this.filesFree = predecessor;

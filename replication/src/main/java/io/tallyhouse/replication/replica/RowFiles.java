@@ -1,7 +1,7 @@
 package io.tallyhouse.replication.replica;
 
 import io.tallyhouse.replication.platform.Disk;
-import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Members;
 import java.io.IOException;
@@ -12,11 +12,11 @@ import java.util.Optional;
 /** One group's directory. New rows are built beside the old and renamed in, so a crash leaves one or the other. */
 final class RowFiles {
     private final Path directory;
-    private final RocksTuning tuning;
+    private final Databases databases;
 
-    RowFiles(Path directory, RocksTuning tuning) {
+    RowFiles(Path directory, Databases databases) {
         this.directory = directory;
-        this.tuning = tuning;
+        this.databases = databases;
     }
 
     /** Finishes a swap that was prepared or cut short. Empty if there are no rows. */
@@ -29,7 +29,7 @@ final class RowFiles {
             Disk.deleteTree(rows);
             Disk.rename(ready(), rows);
         }
-        return Files.exists(rows) ? Optional.of(RowStore.open(rows, tuning)) : Optional.empty();
+        return Files.exists(rows) ? Optional.of(RowStore.open(rows, databases)) : Optional.empty();
     }
 
     void setRowsAside() throws IOException {
@@ -44,11 +44,11 @@ final class RowFiles {
     }
 
     void found(Members founders) throws IOException {
-        RowStore.create(beginIncoming(), tuning, founders);
+        RowStore.create(beginIncoming(), databases, founders);
     }
 
     void verifyIncoming() {
-        RowStore.verify(incoming(), tuning);
+        RowStore.verify(incoming(), databases);
     }
 
     void accept() throws IOException {

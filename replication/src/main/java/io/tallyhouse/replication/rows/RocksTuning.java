@@ -2,6 +2,9 @@ package io.tallyhouse.replication.rows;
 
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
+import io.tallyhouse.replication.platform.DamagedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -16,7 +19,7 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
 /** The options and the memory that all of a node's databases share. */
-public final class RocksTuning implements AutoCloseable {
+public final class RocksTuning implements Databases {
     static {
         RocksDB.loadLibrary();
     }
@@ -64,8 +67,17 @@ public final class RocksTuning implements AutoCloseable {
                         DELETION_WINDOW_KEYS, DELETIONS_TO_COMPACT, DELETED_SHARE_TO_COMPACT)));
     }
 
-    Options options() {
-        return options;
+    @Override
+    public Database create(Path directory) {
+        return new RocksDatabase(directory, options);
+    }
+
+    @Override
+    public Database open(Path directory) {
+        if (!Files.exists(directory.resolve("CURRENT"))) {
+            throw new DamagedException(directory + " holds no database");
+        }
+        return new RocksDatabase(directory, options);
     }
 
     @Override

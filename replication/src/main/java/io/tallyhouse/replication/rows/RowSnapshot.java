@@ -3,46 +3,11 @@ package io.tallyhouse.replication.rows;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Snapshot;
 
 /** The rows as they were at one entry, for any number of threads. The database stays open until it is closed. */
-public final class RowSnapshot implements AutoCloseable {
-    private final RocksDB database;
-    private final Snapshot snapshot;
-    private final ReadOptions options;
-    private final Runnable onClose;
-
-    RowSnapshot(RocksDB database, Runnable onClose) {
-        this.database = database;
-        this.snapshot = database.getSnapshot();
-        this.options = new ReadOptions().setSnapshot(snapshot);
-        this.onClose = onClose;
-    }
-
-    public ByteString read(Function<Rows, ByteString> query) {
-        RocksView view = new RocksView(options) {
-            @Override
-            byte @Nullable [] read(ReadOptions readOptions, byte[] key) throws RocksDBException {
-                return database.get(readOptions, key);
-            }
-
-            @Override
-            RocksIterator iterate(ReadOptions readOptions) {
-                return database.newIterator(readOptions);
-            }
-        };
-        return view.run(() -> query.apply(view));
-    }
+public interface RowSnapshot extends AutoCloseable {
+    ByteString read(Function<Rows, ByteString> query);
 
     @Override
-    public void close() {
-        options.close();
-        database.releaseSnapshot(snapshot);
-        onClose.run();
-    }
+    void close();
 }

@@ -10,7 +10,6 @@ import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Members;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,81 +17,60 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /**
- * One group's RocksDB. Its own log is off: after a crash it is at some earlier entry, and the shared log has the
+ * One group's rows. They have no log of their own: after a crash they are at some earlier entry, and the shared log has the
  * rest. One thread at a time applies entries, takes snapshots and closes; any may flush or copy.
  */
 public final class RowStore {
     private static final int FORMAT_VERSION = 1;
     private static final byte[] APPLIED_KEY = {(byte) 0xFF};
 
-    private final RocksDB database;
-    private final BatchRows rows;
-    private final ReadOptions readOptions = new ReadOptions();
+    private final Database database;
     private final AtomicInteger users = new AtomicInteger(1);
     private final CompletableFuture<Void> unused = new CompletableFuture<>();
     private volatile Applied applied = Applied.getDefaultInstance();
 
-    /** What the database has been given; the entries since then are in {@link #rows}. */
+    /** What the database has stored; the writes of later entries still wait in it. */
     private Applied stored = Applied.getDefaultInstance();
 
     /** An entry failed partway, so nothing more may be stored or read. */
     private boolean broken;
 
-    private RowStore(Path directory, RocksTuning tuning) throws RocksDBException {
-        database = RocksDB.open(tuning.options(), directory.toString());
-        rows = new BatchRows(database, readOptions);
+    private RowStore(Database database) {
+        this.database = database;
     }
 
     /** Makes the rows of a group that has applied nothing. */
-    public static void create(Path directory, RocksTuning tuning, Members founders) {
+    public static void create(Path directory, Databases databases, Members founders) {
+        RowStore store = new RowStore(databases.create(directory));
         try {
-            RowStore store = new RowStore(directory, tuning);
-            try {
-                store.advance(Applied.newBuilder()
-                        .setFormatVersion(FORMAT_VERSION)
-                        .setMembers(founders)
-                        .build());
-                store.flush(_ -> {});
-            } finally {
-                store.closeNow();
-            }
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
+            store.advance(Applied.newBuilder()
+                    .setFormatVersion(FORMAT_VERSION)
+                    .setMembers(founders)
+                    .build());
+            store.flush(_ -> {});
+        } finally {
+            store.closeNow();
         }
     }
 
-    public static RowStore open(Path directory, RocksTuning tuning) {
-        if (!Files.exists(directory.resolve("CURRENT"))) {
-            throw new DamagedException(directory + " holds no database");
-        }
+    public static RowStore open(Path directory, Databases databases) {
+        RowStore store = new RowStore(databases.open(directory));
         try {
-            RowStore store = new RowStore(directory, tuning);
-            try {
-                store.resumeFrom(store.readApplied(directory));
-                return store;
-            } catch (RocksDBException | RuntimeException problem) {
-                store.closeNow();
-                throw problem;
-            }
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
+            store.resumeFrom(store.readApplied(directory));
+            return store;
+        } catch (RuntimeException problem) {
+            store.closeNow();
+            throw problem;
         }
     }
 
     /** Reads every block of a closed database against its checksum. */
-    public static void verify(Path directory, RocksTuning tuning) {
-        RowStore store = open(directory, tuning);
+    public static void verify(Path directory, Databases databases) {
+        RowStore store = open(directory, databases);
         try {
-            store.database.verifyChecksum();
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
+            store.database.verify();
         } finally {
             store.closeNow();
         }
@@ -117,7 +95,7 @@ public final class RowStore {
         broken = true;
         List<ByteString> replies = new ArrayList<>(commands.getCommandsCount());
         for (ByteString command : commands.getCommandsList()) {
-            replies.add(rows.run(() -> machine.apply(command, position, rows)));
+            replies.add(database.run(rows -> machine.apply(command, position, rows)));
         }
         broken = false;
         advance(applied.toBuilder()
@@ -134,17 +112,14 @@ public final class RowStore {
         requireWhole();
         store();
         use();
-        return new RowSnapshot(database, this::release);
+        return database.snapshot(this::release);
     }
 
     /** Live files and write buffers. */
     public long sizeBytes() {
         use();
         try {
-            return database.getLongProperty("rocksdb.live-sst-files-size")
-                    + database.getLongProperty("rocksdb.size-all-mem-tables");
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
+            return database.sizeBytes();
         } finally {
             release();
         }
@@ -153,12 +128,10 @@ public final class RowStore {
     /** Waits until the rows are on disk, then reports an index that they have reached. */
     public void flush(LongConsumer flushedThrough) {
         use();
-        try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+        try {
             long index = store();
-            database.flush(options);
+            database.flush();
             flushedThrough.accept(index);
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
         } finally {
             release();
         }
@@ -167,12 +140,10 @@ public final class RowStore {
     /** Links the files of a consistent copy into a new directory, and returns an index that it has reached. */
     public long checkpoint(Path directory) {
         use();
-        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+        try {
             long index = store();
-            checkpoint.createCheckpoint(directory.toString());
+            database.checkpoint(directory);
             return index;
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
         } finally {
             release();
         }
@@ -190,13 +161,11 @@ public final class RowStore {
             store();
         } finally {
             database.close();
-            rows.close();
-            readOptions.close();
         }
     }
 
-    private Applied readApplied(Path directory) throws RocksDBException {
-        byte[] row = database.get(APPLIED_KEY);
+    private Applied readApplied(Path directory) {
+        byte[] row = database.stored(APPLIED_KEY);
         if (row == null) {
             throw new DamagedException(directory + " does not say what it has applied");
         }
@@ -215,7 +184,7 @@ public final class RowStore {
 
     private synchronized void advance(Applied next) {
         applied = next;
-        if (rows.isFull()) {
+        if (database.isFull()) {
             store();
         }
     }
@@ -224,11 +193,11 @@ public final class RowStore {
     private synchronized long store() {
         if (!broken && !stored.equals(applied)) {
             try {
-                rows.store(APPLIED_KEY, applied.toByteArray());
+                database.store(APPLIED_KEY, applied.toByteArray());
                 stored = applied;
-            } catch (RocksDBException problem) {
+            } catch (RuntimeException problem) {
                 broken = true;
-                throw RocksErrors.unchecked(problem);
+                throw problem;
             }
         }
         return stored.getIndex();

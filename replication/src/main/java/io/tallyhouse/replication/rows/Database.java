@@ -1,0 +1,37 @@
+package io.tallyhouse.replication.rows;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.WritableRows;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The sorted rows under a {@link RowStore}. A crash takes them back to some earlier {@link #store}. */
+public interface Database {
+    /** Runs a command. Its writes show to later commands at once, and to the other methods once stored. */
+    ByteString run(Function<WritableRows, ByteString> command);
+
+    /** Whether enough writes wait that they should be stored. */
+    boolean isFull();
+
+    /** Stores all the writes so far, and one reserved row, atomically. */
+    void store(byte[] reservedKey, byte[] value);
+
+    byte @Nullable [] stored(byte[] key);
+
+    RowSnapshot snapshot(Runnable onClose);
+
+    /** Live files and write buffers. */
+    long sizeBytes();
+
+    /** Waits until what was stored is on disk. */
+    void flush();
+
+    /** Makes a consistent copy in a new directory. */
+    void checkpoint(Path directory);
+
+    /** Reads every block against its checksum. */
+    void verify();
+
+    void close();
+}

@@ -1,0 +1,49 @@
+package io.tallyhouse.replication.rows;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.Rows;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Snapshot;
+
+/** One of RocksDB's snapshots. */
+final class RocksSnapshot implements RowSnapshot {
+    private final RocksDB database;
+    private final Snapshot snapshot;
+    private final ReadOptions options;
+    private final Runnable onClose;
+
+    RocksSnapshot(RocksDB database, Runnable onClose) {
+        this.database = database;
+        this.snapshot = database.getSnapshot();
+        this.options = new ReadOptions().setSnapshot(snapshot);
+        this.onClose = onClose;
+    }
+
+    @Override
+    public ByteString read(Function<Rows, ByteString> query) {
+        RocksView view = new RocksView(options) {
+            @Override
+            byte @Nullable [] read(ReadOptions readOptions, byte[] key) throws RocksDBException {
+                return database.get(readOptions, key);
+            }
+
+            @Override
+            RocksIterator iterate(ReadOptions readOptions) {
+                return database.newIterator(readOptions);
+            }
+        };
+        return view.run(() -> query.apply(view));
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        database.releaseSnapshot(snapshot);
+        onClose.run();
+    }
+}
