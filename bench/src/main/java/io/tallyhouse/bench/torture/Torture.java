@@ -3,7 +3,9 @@ package io.tallyhouse.bench.torture;
 import com.google.common.base.Throwables;
 import io.tallyhouse.bench.torture.check.Coverage;
 import io.tallyhouse.bench.torture.check.Violation;
+import io.tallyhouse.bench.torture.client.Address;
 import io.tallyhouse.bench.torture.client.Clients;
+import io.tallyhouse.bench.torture.client.Load;
 import io.tallyhouse.bench.torture.fault.Fault;
 import io.tallyhouse.bench.torture.fault.Nemesis;
 import io.tallyhouse.bench.torture.fault.Network;
@@ -13,8 +15,6 @@ import io.tallyhouse.bench.torture.history.Event.Struck;
 import io.tallyhouse.bench.torture.history.Event.Unexpected;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.bench.torture.history.Span;
-import io.tallyhouse.client.CheckTotals;
-import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ record Torture(
         long seed,
         Duration length,
         List<Fault> faults,
+        Set<Load> loads,
         Map<String, String> overrides,
         PrintWriter out) {
     private static final Logger LOG = LoggerFactory.getLogger(Torture.class);
@@ -49,7 +51,7 @@ record Torture(
     private static final List<String> JVM_OPTIONS = List.of("-Xms256m", "-Xmx2g");
 
     /** Short times and small buffers, so that all background work, flushes and copies of rows happen throughout. */
-    private static final Map<String, String> SETTINGS = Map.of(
+    static final Map<String, String> SETTINGS = Map.of(
             "cluster.shards",
             "6",
             "orphan.grace-seconds",
@@ -71,7 +73,7 @@ record Torture(
             "replication.write-buffer-bytes",
             Integer.toString(16 << 20));
 
-    /** Leaves the record and the nodes' logs in the directory, and returns the record. */
+    /** Leaves the nodes' logs in the directory, and returns the record. */
     History run() throws IOException, InterruptedException {
         Map<String, String> settings = new HashMap<>(SETTINGS);
         settings.putAll(overrides);
@@ -80,24 +82,38 @@ record Torture(
         try (LocalCluster cluster = LocalCluster.startTemporary(directory, 3, settings, JVM_OPTIONS);
                 Network network = new Network();
                 Nemesis nemesis = new Nemesis(cluster, network, history, faults, seed)) {
-            List<ClusterFile.Entry> fronts = new ArrayList<>();
+            List<Address> fronts = new ArrayList<>();
             for (ClusterFile.Entry node : cluster.nodes()) {
                 fronts.add(network.front(node));
             }
-            try (Clients clients = new Clients(fronts, history)) {
+            try (Clients clients = new Clients(fronts, history, loads)) {
                 nemesis.takeOver();
-                clients.start(cluster.adminToken(), seed);
+                clients.prepare(cluster.adminToken(), "", seed);
+                clients.start();
                 strike(nemesis, history);
                 nemesis.awaitRecovery();
                 clients.finish();
-                audit(cluster, history);
+                Audit.run(
+                        cluster.nodes().stream().map(ClusterFile.Entry::url).toList(),
+                        cluster.adminToken(),
+                        history,
+                        out);
             } catch (IOException | RuntimeException stuck) {
                 history.unexpected("the run could not go on: " + Throwables.getStackTraceAsString(stuck));
             }
         }
         noteLoggedErrors(history);
-        history.write(directory.resolve("record.jsonl"), seed);
         return history;
+    }
+
+    static void report(Struck fault, long commits, PrintWriter out) {
+        out.printf(
+                Locale.ROOT,
+                "%6.1f to %6.1f s  %-32s %,7d commits so far%n",
+                fault.span().beginUs() / 1e6,
+                fault.span().endUs() / 1e6,
+                fault.fault(),
+                commits);
     }
 
     private void strike(Nemesis nemesis, History history) throws IOException, InterruptedException {
@@ -105,13 +121,7 @@ record Torture(
         long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
         while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history))) {
             Struck fault = nemesis.strike();
-            out.printf(
-                    Locale.ROOT,
-                    "%6.1f to %6.1f s  %-32s %,7d commits so far%n",
-                    fault.span().beginUs() / 1e6,
-                    fault.span().endUs() / 1e6,
-                    fault.fault(),
-                    history.all(Sent.class).count());
+            report(fault, history.all(Sent.class).count(), out);
             awaitAcknowledgement(history, fault.span());
         }
     }
@@ -148,21 +158,6 @@ record Torture(
                         .filter(line -> line.contains(" ERROR ") && !line.contains("damaged"))
                         .forEach(line -> history.unexpected(log.getFileName() + " has " + line));
             }
-        }
-    }
-
-    /** The same as {@code tallyhouse check}. */
-    private void audit(LocalCluster cluster, History history) {
-        try (Tallyhouse house = Tallyhouse.connect(
-                cluster.nodes().stream().map(ClusterFile.Entry::url).toList())) {
-            CheckTotals totals = house.admin(cluster.adminToken())
-                    .check(problem -> history.unexpected("the audit found " + problem));
-            out.printf(
-                    Locale.ROOT,
-                    "Audited %,d tables and %,d objects: %,d problems%n",
-                    totals.tables(),
-                    totals.objects(),
-                    totals.problemCount());
         }
     }
 }

@@ -7,31 +7,44 @@ import io.tallyhouse.bench.torture.check.Checker;
 import io.tallyhouse.bench.torture.check.Coverage;
 import io.tallyhouse.bench.torture.check.Promise;
 import io.tallyhouse.bench.torture.check.Violation;
+import io.tallyhouse.bench.torture.client.Load;
 import io.tallyhouse.bench.torture.fault.Fault;
+import io.tallyhouse.bench.torture.fault.Monitor;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.node.Subcommand;
+import io.tallyhouse.node.client.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
         name = "torture",
         description = "Strike three nodes with faults under load, record what clients see, and check each promise.",
         footerHeading = "%nExamples:%n",
-        footer = {"  tallyhouse torture --seconds 300 --seed 7", "  tallyhouse torture --faults old_disk,partition"})
+        footer = {
+            "  tallyhouse torture --seconds 300 --seed 7",
+            "  tallyhouse torture --faults old_disk,partition",
+            "  tallyhouse torture --all --url http://10.0.0.1:8100,... --admin-token-file F"
+        })
 public final class TortureCommand implements Subcommand {
     private static final int SHOWN_VIOLATIONS = 5;
     private static final int SHOWN_CHARACTERS = 1_200;
@@ -55,8 +68,18 @@ public final class TortureCommand implements Subcommand {
             names = "--faults",
             split = ",",
             paramLabel = "F",
-            description = "Some of ${COMPLETION-CANDIDATES} (default: all).")
+            description = "Some of ${COMPLETION-CANDIDATES} (default: those before CLOCK_STEP).")
     List<Fault> faults = new ArrayList<>();
+
+    @Option(
+            names = "--with",
+            split = ",",
+            paramLabel = "L",
+            description = "More load: some of ${COMPLETION-CANDIDATES}.")
+    Set<Load> loads = EnumSet.noneOf(Load.class);
+
+    @Option(names = "--all", description = "Every load, and every fault unless some are named.")
+    boolean all;
 
     @Option(names = "--set", paramLabel = "key=value", description = "A setting for all nodes.")
     Map<String, String> settings = new HashMap<>();
@@ -75,22 +98,62 @@ public final class TortureCommand implements Subcommand {
     @Nullable
     Path record;
 
+    @Mixin
+    ClusterOptions given;
+
+    @Option(names = "--show-settings", description = "Run nothing, and print the settings that a given cluster needs.")
+    boolean showSettings;
+
+    @Option(
+            names = "--until-whole",
+            description = "Run nothing, and wait until a given cluster can afford to lose a disk.")
+    boolean untilWhole;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
         if (record != null) {
             return judge(History.read(record)) ? 0 : 1;
         }
-        PrintWriter out = spec.commandLine().getOut();
+        if (showSettings) {
+            new TreeMap<>(Torture.SETTINGS).forEach((key, value) -> out.println(key + " = " + value));
+            return 0;
+        }
+        if (untilWhole) {
+            List<URI> urls = given.urls();
+            try (Monitor monitor = new Monitor(given.adminToken())) {
+                monitor.awaitRedundancy(() -> urls);
+            }
+            return 0;
+        }
+        if (seconds < 1) {
+            throw new ParameterException(spec.commandLine(), "--seconds must be positive");
+        }
+        if (given.isGiven() && !(faults.isEmpty() && settings.isEmpty())) {
+            throw new ParameterException(spec.commandLine(), "--faults and --set are only for torture's own cluster");
+        }
         Path directory = Files.createTempDirectory(Files.createDirectories(scratch), "torture-" + seed + "-");
         out.printf(Locale.ROOT, "Seed %d, in %s%n", seed, directory);
-        List<Fault> chosen = faults.isEmpty() ? List.of(Fault.values()) : faults;
-        boolean passed = judge(new Torture(directory, seed, Duration.ofSeconds(seconds), chosen, settings, out).run());
+        History history = run(directory, out);
+        history.write(directory.resolve("record.jsonl"), seed);
+        boolean passed = judge(history);
         if (passed && !keep) {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         } else {
-            out.println("The record, the logs and the disks are in " + directory);
+            out.println("The run's files are in " + directory);
         }
         return passed ? 0 : 1;
+    }
+
+    private History run(Path directory, PrintWriter out) throws IOException, InterruptedException {
+        Duration length = Duration.ofSeconds(seconds);
+        Set<Load> chosenLoads = all ? EnumSet.allOf(Load.class) : loads;
+        if (given.isGiven()) {
+            return new Witness(given.urls(), given.adminToken(), seed, length, chosenLoads, out).run();
+        }
+        List<Fault> unnamed = all ? List.of(Fault.values()) : Fault.basic();
+        return new Torture(directory, seed, length, faults.isEmpty() ? unnamed : faults, chosenLoads, settings, out)
+                .run();
     }
 
     private boolean judge(History history) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Got;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
 import io.tallyhouse.bench.torture.history.Event.Kept;
@@ -16,6 +17,7 @@ import io.tallyhouse.bench.torture.history.Event.RowsSeen;
 import io.tallyhouse.bench.torture.history.Event.Trespass;
 import io.tallyhouse.bench.torture.history.Event.Unexpected;
 import io.tallyhouse.bench.torture.history.History;
+import io.tallyhouse.bench.torture.history.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ public final class Checker {
         checker.checkNames();
         checker.checkObjects();
         checker.checkExpiry();
+        checker.checkFullDisks();
         checker.checkSingleEvents();
         return checker.found;
     }
@@ -104,6 +107,22 @@ public final class Checker {
                                     probe.status() == 200 && gone.span().isBefore(probe.span()))
                             .forEach(probe -> found.add(Promise.EXPIRED.brokenBy("%s followed %s", probe, gone))));
         }
+    }
+
+    /** By the second half, writes have long been failing. */
+    private void checkFullDisks() {
+        history.all(DisksFull.class).forEach(full -> {
+            Span span = full.span();
+            for (Class<? extends Event> read : List.of(HeadSeen.class, NameSeen.class)) {
+                if (history.all(read)
+                        .map(Event::span)
+                        .noneMatch(seen ->
+                                seen.beginUs() > (span.beginUs() + span.endUs()) / 2 && seen.endUs() < span.endUs())) {
+                    found.add(
+                            Promise.FULL_DISKS.brokenBy("no %s in the second half of %s", read.getSimpleName(), full));
+                }
+            }
+        });
     }
 
     private void checkSingleEvents() {

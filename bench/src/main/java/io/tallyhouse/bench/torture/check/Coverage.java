@@ -46,6 +46,11 @@ public final class Coverage {
                         landed.stream(),
                         sent -> sent.client().equals("iceberg"),
                         1),
+                count(
+                        "  posts of events",
+                        landed.stream(),
+                        sent -> sent.terms() == Terms.POST,
+                        commits.stream().anyMatch(Outcome::isPost) ? 20 : 0),
                 count("commits refused", commits.stream(), Outcome::wasRefused, 3),
                 count("commits left in doubt", commits.stream(), Outcome::isInDoubt, 0),
                 count(

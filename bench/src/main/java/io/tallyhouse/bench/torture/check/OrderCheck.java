@@ -26,13 +26,16 @@ record OrderCheck(List<Outcome> commits, List<HeadSeen> heads, Consumer<Violatio
                 report.accept(Promise.FRESH.brokenBy("%s began after snapshot %d was known", head, least));
             }
         }
-        long previous = 0;
+        Outcome previous = null;
         for (Outcome commit : landed) {
-            long taken = Math.max(previous, known.before(commit.sent().span().beginUs()));
+            boolean mayShare = previous != null && previous.isPost() && commit.isPost();
+            long taken = Math.max(
+                    previous == null || mayShare ? 0 : previous.snapshotId(),
+                    known.before(commit.sent().span().beginUs()));
             if (commit.snapshotId() <= taken) {
                 report.accept(Promise.INCREASING.brokenBy("%s came after snapshot %d", commit, taken));
             }
-            previous = commit.snapshotId();
+            previous = commit;
         }
         checkConflicts(landed);
     }

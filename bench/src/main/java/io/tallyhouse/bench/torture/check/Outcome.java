@@ -47,6 +47,10 @@ record Outcome(Sent sent, List<Answered> answers) {
         return !landed() && !wasRefused();
     }
 
+    boolean isPost() {
+        return sent.terms() == Terms.POST;
+    }
+
     boolean isRestore() {
         return sent.terms() == Terms.RESTORE;
     }

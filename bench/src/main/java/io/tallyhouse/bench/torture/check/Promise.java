@@ -16,6 +16,7 @@ public enum Promise {
     NAMES("a name shows its last change, so dropped tables never reappear"),
     TENANTS("tenants see nothing of each other"),
     WRITE_ONCE("an object keeps its first acknowledged bytes"),
+    FULL_DISKS("reads go on while disks are full"),
     SOUND("no answer is outside the contract, the cluster recovers, and its audit is clean"),
     EXERCISED("the run did enough for the above to mean something");
 

@@ -7,7 +7,6 @@ import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.storage.StorageKeys;
-import io.tallyhouse.node.local.ClusterFile;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,14 +33,14 @@ final class Caller {
     private static final Duration PATIENCE = Duration.ofMinutes(6);
 
     private final HttpClient http;
-    private final List<ClusterFile.Entry> nodes;
+    private final List<Address> nodes;
     private final History history;
     private final Tenant tenant;
     private final SplittableRandom random;
     private int node;
     private int silences;
 
-    Caller(HttpClient http, List<ClusterFile.Entry> nodes, History history, Tenant tenant, SplittableRandom random) {
+    Caller(HttpClient http, List<Address> nodes, History history, Tenant tenant, SplittableRandom random) {
         this.http = http;
         this.nodes = nodes;
         this.history = history;
@@ -129,7 +128,7 @@ final class Caller {
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(atMostMs + 1)));
     }
 
-    private ClusterFile.Entry nextNode() {
+    private Address nextNode() {
         if (silences > 0 || random.nextInt(4) == 0) {
             node = random.nextInt(nodes.size());
         }

@@ -9,10 +9,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.util.UUIDUtil;
 
-/** A commit or a restore as it goes over the wire, with its place in the record. */
+/** A commit, a restore or a post as it goes over the wire, with its place in the record. */
 record Change(String route, Object body, UUID key) {
     static Change commit(Caller caller, Subject table, Commit commit, Effect effect) {
         effect.record(caller.history(), table, commit.key(), "http");
@@ -29,6 +30,13 @@ record Change(String route, Object body, UUID key) {
         new Effect(Terms.RESTORE, snapshotId, Rows.NONE, Rows.NONE, List.of())
                 .record(caller.history(), table, key, "http");
         return new Change(table.route("/restore"), Map.of("table-uuid", table.id(), "snapshot-id", snapshotId), key);
+    }
+
+    static Change post(Caller caller, Subject table, List<Map<String, Object>> events, int... rows) {
+        UUID key = UUIDUtil.generateUuidV7();
+        new Effect(Terms.POST, 0, Rows.of(IntStream.of(rows)), Rows.NONE, List.of())
+                .record(caller.history(), table, key, "http");
+        return new Change(table.route("/events"), events, key);
     }
 
     Reply attempt(Caller caller) {

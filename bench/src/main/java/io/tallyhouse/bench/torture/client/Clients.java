@@ -8,12 +8,12 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -29,7 +29,11 @@ public final class Clients implements AutoCloseable {
     static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
-    private record Customer(Caller caller, Subject busy, Subject shared) {}
+    private record Customer(Caller caller, List<Subject> tables) {
+        Subject busy() {
+            return tables.getFirst();
+        }
+    }
 
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -38,40 +42,47 @@ public final class Clients implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Customer> customers = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
-    private final List<ClusterFile.Entry> nodes;
+    private final List<Address> nodes;
     private final History history;
+    private final Set<Load> loads;
     private final Tallyhouse house;
     /** No load runs until every client has signed in, which on a slow machine could otherwise time out. */
     private final CountDownLatch ready = new CountDownLatch(1);
 
     private volatile boolean running = true;
 
-    public Clients(List<ClusterFile.Entry> nodes, History history) {
+    public Clients(List<Address> nodes, History history, Set<Load> loads) {
         this.nodes = nodes;
         this.history = history;
-        this.house =
-                Tallyhouse.connect(nodes.stream().map(ClusterFile.Entry::url).toList(), TIMEOUTS);
+        this.loads = loads;
+        this.house = Tallyhouse.connect(nodes.stream().map(Address::url).toList(), TIMEOUTS);
     }
 
     /** The cluster must be well until this returns. */
-    public void start(String adminToken, long seed) {
+    public void prepare(String adminToken, String tenantSuffix, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         try (Tallyhouse patient =
-                Tallyhouse.connect(nodes.stream().map(ClusterFile.Entry::url).toList())) {
+                Tallyhouse.connect(nodes.stream().map(Address::url).toList())) {
             for (String name : TENANTS) {
-                TenantCredentials credentials = patient.admin(adminToken).createTenant(name);
+                TenantCredentials credentials = patient.admin(adminToken).createTenant(name + tenantSuffix);
                 Tenant owner = patient.tenant(credentials);
                 owner.createNamespace(Subject.NAMESPACE);
                 Tenant tenant = house.tenant(credentials);
                 Caller caller = new Caller(http, nodes, history, tenant, random.split());
-                customers.add(new Customer(caller, create(owner, tenant, "busy"), create(owner, tenant, "shared")));
+                List<String> tables =
+                        loads.contains(Load.INGEST) ? List.of("busy", "shared", "events") : List.of("busy", "shared");
+                customers.add(new Customer(
+                        caller,
+                        tables.stream()
+                                .map(table -> create(owner, tenant, table))
+                                .toList()));
             }
         }
         for (int index = 0; index < customers.size(); index++) {
             Customer customer = customers.get(index);
             Customer neighbour = customers.get((index + 1) % customers.size());
             startBusy(customer.caller(), customer.busy());
-            startShared(customer.caller(), customer.shared());
+            startShared(customer.caller(), customer.tables().get(1));
             repeat(customer.caller(), 500, caller -> new Lifecycle(caller)::live);
             customer.caller()
                     .oneForEachNode()
@@ -82,7 +93,22 @@ public final class Clients implements AutoCloseable {
                     caller -> new Trespasser(
                             caller, customer.busy(), neighbour.caller().fork(), neighbour.busy())::run);
         }
+        if (loads.contains(Load.INGEST)) {
+            customers.forEach(customer -> startPosts(
+                    customer.caller(), customer.busy(), customer.tables().getLast()));
+        }
+    }
+
+    public void start() {
         ready.countDown();
+    }
+
+    /** Lets each client finish its job, and frees the memory that knew their files. */
+    public void retire() {
+        running = false;
+        threads.close();
+        customers.forEach(
+                customer -> customer.tables().forEach(table -> table.contents().clear()));
     }
 
     /** Lets each client finish its job, and then reads every file of every table through every node. */
@@ -90,7 +116,7 @@ public final class Clients implements AutoCloseable {
         running = false;
         threads.close();
         for (Customer customer : customers) {
-            for (Subject table : List.of(customer.busy(), customer.shared())) {
+            for (Subject table : customer.tables()) {
                 customer.caller().oneForEachNode().forEach(caller -> new Watcher(caller, table).readEverything());
             }
         }
@@ -140,7 +166,7 @@ public final class Clients implements AutoCloseable {
         repeat(parent, 3_000, caller -> new Writer(caller, table)::rewrite);
         repeat(parent, 500, caller -> () -> new Watcher(caller, table).readPinned(3_000));
         repeat(parent, 8_000, caller -> new Watcher(caller, table)::tagAndRestore);
-        for (ClusterFile.Entry node : nodes) {
+        for (Address node : nodes) {
             repeat(parent, 1_000, caller -> {
                 Engine engine = new Engine(caller, table, node);
                 engines.add(engine);
@@ -148,6 +174,17 @@ public final class Clients implements AutoCloseable {
                 return () -> jobs.get(caller.random().nextInt(jobs.size())).run();
             });
         }
+    }
+
+    private void startPosts(Caller parent, Subject busy, Subject events) {
+        repeat(parent, 300, caller -> new Poster(caller, busy)::post);
+        for (Caller loyal : parent.oneForEachNode()) {
+            repeat(loyal, 100, caller -> new Poster(caller, events)::post);
+            repeat(loyal, 2_000, caller -> new Poster(caller, events)::postNewField);
+        }
+        repeat(parent, 100, caller -> new Poster(caller, events)::post);
+        repeat(parent, 200, caller -> new Watcher(caller, events)::readHead);
+        repeat(parent, 500, caller -> () -> new Watcher(caller, events).readPinned(3_000));
     }
 
     /** A client that meets what it cannot account for stops there, and the run fails. */
@@ -170,7 +207,7 @@ public final class Clients implements AutoCloseable {
         try {
             job.run();
         } catch (RequestException failed) {
-            if (!Patient.isExcused(failed)) {
+            if (!Patient.isOutage(failed)) {
                 throw failed;
             }
         }

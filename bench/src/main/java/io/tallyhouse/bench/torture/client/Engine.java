@@ -15,7 +15,8 @@ import io.tallyhouse.client.http.Nodes;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
-import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ final class Engine implements AutoCloseable {
     private final Nodes fronts = new Nodes(Clients.TIMEOUTS);
     private final RESTSessionCatalog catalog;
 
-    Engine(Caller caller, Subject table, ClusterFile.Entry node) {
+    Engine(Caller caller, Subject table, Address node) {
         this.caller = caller;
         this.table = table;
         this.node = node.id();
@@ -164,11 +165,16 @@ final class Engine implements AutoCloseable {
                 SessionCatalog.SessionContext.createEmpty(), table.handle().name());
     }
 
-    private static <T> Optional<T> unlessDown(Supplier<T> call) {
+    /** The call begins with a load, whose credentials may run out only once its hold has, by the record's clock. */
+    private <T> Optional<T> unlessDown(Supplier<T> call) {
+        long holdEndUs = caller.history().nowUs() + TimeUnit.MICROSECONDS.convert(Clients.HOLD);
         try {
             return Optional.of(call.get());
         } catch (RuntimeException failure) {
-            if (Patient.isExcused(failure)) {
+            boolean outlivedHold = failure instanceof RequestException refusal
+                    && refusal.failure() == Failure.EXPIRED
+                    && caller.history().nowUs() >= holdEndUs;
+            if (outlivedHold || Patient.isOutage(failure)) {
                 return Optional.empty();
             }
             throw failure;

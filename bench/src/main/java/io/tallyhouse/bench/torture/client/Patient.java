@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
 
 /** Waiting, for clients that must not leave a job half done. */
@@ -26,7 +27,7 @@ final class Patient {
             try {
                 return call.get();
             } catch (RequestException failed) {
-                if (!isExcused(failed) || tries == MAX_TRIES) {
+                if (!isOutage(failed) || tries == MAX_TRIES) {
                     throw new IllegalStateException(failed);
                 }
                 Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
@@ -34,15 +35,11 @@ final class Patient {
         }
     }
 
+    /** Iceberg's client has no narrower exception for a broken connection or a 429. */
     static boolean isOutage(RuntimeException failure) {
         return Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof RESTException
+                .anyMatch(cause -> (cause instanceof RESTException && !(cause instanceof NotAuthorizedException))
                         || (cause instanceof RequestException refusal && refusal.failure() == Failure.UNAVAILABLE));
-    }
-
-    /** A fault can outlast an engine's credentials, which last a minute here. The client says so only if its clock agrees. */
-    static boolean isExcused(RuntimeException failure) {
-        return isOutage(failure) || String.valueOf(failure.getMessage()).contains("the credentials ran out at");
     }
 
     /** Runs numbered callers at once, and waits for them all. */

@@ -4,6 +4,7 @@ import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.torture.history.Rows;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,8 +75,17 @@ final class Subject {
                 .mapToInt(Integer::intValue));
     }
 
+    int newRow() {
+        return nextRow.getAndIncrement();
+    }
+
+    /** Since the epoch. It puts a row in the partition that its delete will have. */
+    static Duration timeOf(int row) {
+        return Duration.ofDays(row % PARTITIONS);
+    }
+
     DataFile uploadRow() {
-        int row = nextRow.getAndIncrement();
+        int row = newRow();
         String location = handle.location() + "/data/row-" + row + ".parquet";
         return DataFiles.builder(SPEC)
                 .withPath(location)
@@ -97,7 +107,7 @@ final class Subject {
     }
 
     private int upload(String location, int row) {
-        byte[] parquet = new EventFile(row, TimeUnit.DAYS.toMicros(row % PARTITIONS), 2, 1).parquet();
+        byte[] parquet = new EventFile(row, TimeUnit.MICROSECONDS.convert(timeOf(row)), 2, 1).parquet();
         contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row)));
         handle.storage().put(location, parquet);
         return parquet.length;

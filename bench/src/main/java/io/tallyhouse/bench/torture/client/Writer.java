@@ -117,7 +117,7 @@ final class Writer {
     }
 
     /** A commit that is given up must never land later if it was refused, and whole or not at all if it was not. */
-    private void send(Change change) {
+    Reply send(Change change) {
         Reply reply = switch (caller.random().nextInt(8)) {
             case 0, 1 -> change.attempt(caller);
             case 2 -> change.settleTwice(caller);
@@ -132,6 +132,7 @@ final class Writer {
         if (earlier != null && caller.random().nextInt(8) == 0) {
             earlier.attempt(caller);
         }
+        return reply;
     }
 
     private List<DataFile> uploadRows(int count) {

@@ -1,5 +1,8 @@
 package io.tallyhouse.bench.torture.fault;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** What can strike. Each ends with every node started and the network whole, but not yet recovered. */
 public enum Fault {
     KILL,
@@ -26,5 +29,24 @@ public enum Fault {
     /** Two nodes acknowledge without the third. One of them dies, and the other is back with an empty disk. */
     EMPTY_DISK_BESIDE_LAGGARD,
     /** The same, with a disk from before the third fell behind. */
-    OLD_DISK_BESIDE_LAGGARD
+    OLD_DISK_BESIDE_LAGGARD,
+    /** One node's wall clock is wrong by seconds to days, and then right again. */
+    CLOCK_STEP,
+    /** Each of one node's syncs takes up to three seconds. */
+    SLOW_DISK,
+    FULL_DISK,
+    FULL_DISK_ALL;
+
+    /** A run that names no faults has these, so that an old seed draws what it always did. */
+    public static List<Fault> basic() {
+        return List.copyOf(EnumSet.range(KILL, OLD_DISK_BESIDE_LAGGARD));
+    }
+
+    boolean losesData() {
+        return EnumSet.range(EMPTY_DISK, OLD_DISK_BESIDE_LAGGARD).contains(this);
+    }
+
+    boolean needsImpairments() {
+        return EnumSet.range(CLOCK_STEP, FULL_DISK_ALL).contains(this);
+    }
 }

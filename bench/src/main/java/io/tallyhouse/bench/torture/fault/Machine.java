@@ -54,6 +54,11 @@ final class Machine {
         return cluster.process(id()).isPresent();
     }
 
+    /** From the next start. */
+    Impairments impair() throws IOException {
+        return Impairments.install(cluster, entry);
+    }
+
     void start() throws IOException {
         cluster.start(id());
     }
@@ -136,7 +141,7 @@ final class Machine {
         return disk.resolveSibling(id() + suffix);
     }
 
-    private static void run(String... command) throws IOException {
+    static void run(String... command) throws IOException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {

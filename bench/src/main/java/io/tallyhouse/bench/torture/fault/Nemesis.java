@@ -1,12 +1,17 @@
 package io.tallyhouse.bench.torture.fault;
 
+import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Struck;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -14,7 +19,14 @@ import java.util.concurrent.Executors;
 
 /** Strikes a cluster of three. The seed fixes the faults' order, victims and lengths, but not the threads' timing. */
 public final class Nemesis implements AutoCloseable {
+    private static final List<Duration> CLOCK_STEPS =
+            List.of(Duration.ofSeconds(3), Duration.ofSeconds(90), Duration.ofMinutes(20), Duration.ofDays(4));
+    private static final List<Duration> SYNC_DELAYS =
+            List.of(Duration.ofMillis(20), Duration.ofMillis(400), Duration.ofSeconds(3));
+    private static final int MOST_FREE_BYTES = 200_000;
+
     private final List<Machine> machines;
+    private final Map<Machine, Impairments> impairments = new HashMap<>();
     private final Network network;
     private final History history;
     private final Random seeds;
@@ -35,7 +47,7 @@ public final class Nemesis implements AutoCloseable {
         this.seeds = new Random(new SplittableRandom(seed).nextLong());
         this.random = new Random(seeds.nextLong());
         this.damageable = machines.get(random.nextInt(machines.size()));
-        this.operator = new Operator(machines, damageable, cluster.adminToken(), history);
+        this.operator = new Operator(machines, damageable, new Monitor(cluster.adminToken()), history);
     }
 
     /** Restarts the nodes so that they reach each other through the network's relays. */
@@ -46,6 +58,9 @@ public final class Nemesis implements AutoCloseable {
                     machine.id(),
                     machine.configFile(),
                     otherThan(machine).stream().map(Machine::id).toList());
+            if (kinds.stream().anyMatch(Fault::needsImpairments)) {
+                impairments.put(machine, machine.impair());
+            }
         }
         startAll();
         awaitRecovery();
@@ -66,12 +81,15 @@ public final class Nemesis implements AutoCloseable {
         Machine victim = fault == Fault.DAMAGED_FILES ? damageable : machines.get(random.nextInt(machines.size()));
         pause(500, 3_000);
         operator.reviveTheDead();
-        if (fault.compareTo(Fault.EMPTY_DISK) >= 0) {
+        if (fault.losesData()) {
             operator.awaitRedundancy();
         }
         long beginUs = history.nowUs();
         inflict(fault, victim);
         network.heal();
+        for (Impairments impaired : impairments.values()) {
+            impaired.clear();
+        }
         startAll();
         Struck struck = new Struck(history.since(beginUs), fault + " " + victim);
         history.add(struck);
@@ -111,6 +129,11 @@ public final class Nemesis implements AutoCloseable {
                 crash(victim);
                 victim.damageDisk(random);
             }
+            case CLOCK_STEP ->
+                impaired(victim).stepClock(draw(CLOCK_STEPS).multipliedBy(random.nextBoolean() ? 1 : -1));
+            case SLOW_DISK -> impaired(victim).delaySyncs(draw(SYNC_DELAYS));
+            case FULL_DISK -> fillDisks(List.of(victim));
+            case FULL_DISK_ALL -> fillDisks(machines);
         }
         pause(2_000, 9_000);
         if (fault == Fault.PAUSE) {
@@ -144,6 +167,25 @@ public final class Nemesis implements AutoCloseable {
             network.heal();
             pause(10_000, 12_000);
         }
+    }
+
+    /** It lasts longer than other faults, so that logs outgrow the files that they have. */
+    private void fillDisks(List<Machine> victims) throws IOException, InterruptedException {
+        operator.awaitRedundancy();
+        long beginUs = history.nowUs();
+        for (Machine victim : victims) {
+            impaired(victim).fillDisk(random.nextInt(MOST_FREE_BYTES));
+        }
+        pause(10_000, 15_000);
+        history.add(new DisksFull(history.since(beginUs)));
+    }
+
+    private Impairments impaired(Machine machine) {
+        return Objects.requireNonNull(impairments.get(machine));
+    }
+
+    private Duration draw(List<Duration> choices) {
+        return choices.get(random.nextInt(choices.size()));
     }
 
     private void rollPartition() throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.torture.fault;
 
+import io.tallyhouse.bench.torture.client.Address;
 import io.tallyhouse.node.config.ConfigFile;
 import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
@@ -20,13 +21,11 @@ public final class Network implements AutoCloseable {
     private final List<Relay> relays = new ArrayList<>();
 
     /** The node as clients reach it. */
-    public ClusterFile.Entry front(ClusterFile.Entry node) throws IOException {
-        return new ClusterFile.Entry(
+    public Address front(ClusterFile.Entry node) throws IOException {
+        return new Address(
                 node.id(),
                 URI.create("http://" + relay(CLIENTS, node.id(), node.url().getPort())),
-                URI.create("http://" + relay(CLIENTS, node.id(), node.s3Url().getPort())),
-                node.pid(),
-                node.dir());
+                URI.create("http://" + relay(CLIENTS, node.id(), node.s3Url().getPort())));
     }
 
     /** From its next start, the node dials its peers through relays. */

@@ -22,7 +22,9 @@ public sealed interface Event {
         ANY_HEAD,
         BASE,
         READ,
-        RESTORE
+        RESTORE,
+        /** Events, which land on any head, and may share their snapshot with other posts. */
+        POST
     }
 
     /** A commit, before its first attempt. */
@@ -67,6 +69,9 @@ public sealed interface Event {
     record Trespass(Span span, String node, String request, int status) implements Event {}
 
     record Struck(Span span, String fault) implements Event {}
+
+    /** Some or all disks of a cluster that had been whole were full for all this time. */
+    record DisksFull(Span span) implements Event {}
 
     /** What is wrong whatever else happened, such as a refusal that nothing could have caused. */
     record Unexpected(Span span, String detail) implements Event {}

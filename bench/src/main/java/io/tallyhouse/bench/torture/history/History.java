@@ -24,9 +24,23 @@ public final class History {
 
     private record Header(int format, long seed, String began) {}
 
-    private final Instant began = Instant.now();
-    private final long beganNanos = System.nanoTime();
+    private final Instant began;
+    private final long beganNanos;
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+
+    public History() {
+        this(Instant.now(), System.nanoTime());
+    }
+
+    private History(Instant began, long beganNanos) {
+        this.began = began;
+        this.beganNanos = beganNanos;
+    }
+
+    /** An empty record on the same clock. */
+    public History another() {
+        return new History(began, beganNanos);
+    }
 
     public static History read(Path file) throws IOException {
         List<String> lines = Files.readAllLines(file);

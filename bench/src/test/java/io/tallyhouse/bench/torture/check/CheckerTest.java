@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Got;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
 import io.tallyhouse.bench.torture.history.Event.Kept;
@@ -112,6 +113,44 @@ class CheckerTest {
         commit(3, "twin", Terms.ANY_HEAD, 0, "", "");
         answer(4, "twin", 200, 2);
         breaks(Promise.INCREASING);
+    }
+
+    @Test
+    void postsMayShareASnapshotThatHasAllTheirRows() {
+        commit(9, "one", Terms.POST, 0, "7", "");
+        commit(9, "other", Terms.POST, 0, "8-9", "");
+        answer(10, "one", 200, 4);
+        answer(10, "other", 200, 4);
+        read(4, "1-2,7-9");
+        breaks();
+
+        read(5, "1-2,8-9");
+        breaks(Promise.DURABLE);
+    }
+
+    @Test
+    void aPostSharesASnapshotWithACommit() {
+        commit(3, "post", Terms.POST, 0, "", "");
+        answer(4, "post", 200, 2);
+        breaks(Promise.INCREASING);
+    }
+
+    @Test
+    void aPostJoinsASnapshotThatWasAlreadyAcknowledged() {
+        commit(9, "one", Terms.POST, 0, "", "");
+        answer(10, "one", 200, 4);
+        commit(11, "other", Terms.POST, 0, "", "");
+        answer(12, "other", 200, 4);
+        breaks(Promise.INCREASING);
+    }
+
+    @Test
+    void readsStopWhileDisksAreFull() {
+        history.add(new DisksFull(new Span(0, 100)));
+        breaks();
+
+        history.add(new DisksFull(new Span(0, 200)));
+        breaks(Promise.FULL_DISKS);
     }
 
     @Test

@@ -1,0 +1,50 @@
+package io.tallyhouse.bench.torture.client;
+
+import io.tallyhouse.bench.data.EventFile;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Posts events, which the server batches into files and commits. */
+final class Poster {
+    private static final int MOST_EVENTS = 4;
+    private static final int NEW_FIELDS = 300;
+
+    private final Caller caller;
+    private final Subject table;
+    private final Writer writer;
+
+    Poster(Caller caller, Subject table) {
+        this.caller = caller;
+        this.table = table;
+        this.writer = new Writer(caller, table);
+    }
+
+    void post() {
+        post(Map.of());
+    }
+
+    /** The schema then changes in the same commit, and nodes race to change it. */
+    void postNewField() {
+        post(Map.of("field_" + caller.random().nextInt(NEW_FIELDS), "text"));
+    }
+
+    private void post(Map<String, Object> more) {
+        int[] rows = IntStream.generate(table::newRow)
+                .limit(1 + caller.random().nextInt(MOST_EVENTS))
+                .toArray();
+        List<Map<String, Object>> events = IntStream.of(rows)
+                .mapToObj(row -> {
+                    Map<String, Object> event = new HashMap<>(more);
+                    event.put(EventFile.ID_COLUMN, row);
+                    event.put(
+                            EventFile.TIME_COLUMN,
+                            Instant.EPOCH.plus(Subject.timeOf(row)).toString());
+                    return event;
+                })
+                .toList();
+        caller.expectSuccess(writer.send(Change.post(caller, table, events, rows)), "a post to " + table.id());
+    }
+}
