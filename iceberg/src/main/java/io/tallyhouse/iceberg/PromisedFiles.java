@@ -70,7 +70,7 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     private StoredObject metadataFile(TableId table, TableVersion version) {
-        return renderings.once(table, version.snapshotId(), version.path(), file -> {
+        return renderings.once(table, version.snapshotId(), version.definitionVersion(), version.path(), file -> {
             TableDescription now = catalog.tables().describe(TableRef.byId(table));
             if (version.snapshotId() > now.getHead().getSnapshotId()) {
                 throw Failure.NOT_FOUND.because("the table never had the version " + version);
@@ -91,6 +91,6 @@ final class PromisedFiles implements RenderedObjects {
     private StoredObject emptyList(TableId table) {
         long head = catalog.tables().head(TableRef.byId(table)).getSnapshotId();
         return renderings.once(
-                table, head, PromisedNames.EMPTY_LIST, file -> CoreInternals.writeList(file, 0, null, 0, List.of()));
+                table, head, 0, PromisedNames.EMPTY_LIST, file -> CoreInternals.writeList(file, 0, null, 0, List.of()));
     }
 }

@@ -25,8 +25,10 @@ import io.tallyhouse.model.catalog.TableStatistics;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 
 /** Reads tables from their shards. */
@@ -59,6 +61,16 @@ final class ShardTables implements Tables {
     @Override
     public Definition definition(TableId table, long version) {
         return shards.read(query(target(table)).setDefinition(version)).getDefinition();
+    }
+
+    @Override
+    public SequencedMap<String, Integer> columnNames(TableId table) {
+        SequencedMap<String, Integer> ids = new LinkedHashMap<>();
+        shards.read(query(target(table)).setColumnNames(Nothing.getDefaultInstance()))
+                .getColumnNames()
+                .getColumnsList()
+                .forEach(column -> ids.put(column.getName(), column.getId()));
+        return ids;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 
 /** Reads the table properties that the catalog acts on, so that the state machine never parses users' text. */
@@ -42,8 +43,14 @@ final class TableProperties {
                 .setCompactionDisabled(!flag(properties, COMPACTION));
         for (DefinitionPart part : change.getAddedPartsList()) {
             if (part.getKind() == DefinitionPart.Kind.SCHEMA && part.getId() == next.getCurrentSchemaId()) {
-                options.addAllMeasuredColumns(TableLayout.measuredColumns(SchemaParser.fromJson(part.getJson()))
-                        .keySet());
+                Schema schema = SchemaParser.fromJson(part.getJson());
+                options.addAllMeasuredColumns(
+                        TableLayout.measuredColumns(schema).keySet());
+                schema.columns()
+                        .forEach(column -> options.getColumnNamesBuilder()
+                                .addColumnsBuilder()
+                                .setName(column.name())
+                                .setId(column.fieldId()));
             }
         }
         return options.build();

@@ -25,8 +25,13 @@ public record Renderings(Catalog catalog, ObjectStore store) {
     /** A rendering that is never recorded is an orphan, and this has the table swept for it. */
     private static final Duration WRITE_TIME = Duration.ofMinutes(1);
 
-    /** The one object of a snapshot's file with this promised name. */
-    public StoredObject once(TableId table, long snapshotId, String promisedPath, Consumer<OutputFile> writer) {
+    /**
+     * The one object of a snapshot's file with this promised name.
+     *
+     * @param definitionVersion the version that the file shows, or zero
+     */
+    public StoredObject once(
+            TableId table, long snapshotId, long definitionVersion, String promisedPath, Consumer<OutputFile> writer) {
         return catalog.tables()
                 .latestRendering(table, promisedPath, snapshotId)
                 .map(rendering -> object(table, rendering))
@@ -35,7 +40,10 @@ public record Renderings(Catalog catalog, ObjectStore store) {
                     StoreOutputFile file =
                             newFile(table, "file", "-" + promisedPath.substring(RenderedObjects.DIRECTORY.length()));
                     writer.accept(file);
-                    return record(table, draft(snapshotId, promisedPath, file.object(), List.of(), List.of()));
+                    RenderingDraft.Builder draft =
+                            draft(snapshotId, promisedPath, file.object(), List.of(), List.of()).toBuilder();
+                    draft.getRenderingBuilder().setDefinitionVersion(definitionVersion);
+                    return record(table, draft.build());
                 });
     }
 

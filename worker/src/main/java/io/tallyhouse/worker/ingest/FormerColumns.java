@@ -2,27 +2,21 @@ package io.tallyhouse.worker.ingest;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Lists;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
-import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.worker.ingest.rows.Columns;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import org.apache.iceberg.SchemaParser;
 
 /**
  * The names that a table's columns have ever had, which tell a new field from a dropped or renamed one. They are asked
- * for only when a field has no column, and each schema is read once.
+ * for only when a field has no column, and read once for each schema.
  */
 final class FormerColumns {
     private static final long CACHE_BYTES = 32 << 20;
-    private static final int SCHEMAS_PER_READ = 16;
 
     private record Known(int throughSchemaId, Map<String, Integer> ids) {
         int bytes() {
@@ -50,17 +44,8 @@ final class FormerColumns {
         if (known.throughSchemaId() >= newest) {
             return known.ids();
         }
-        Map<String, Integer> ids = new HashMap<>(known.ids());
-        List<Integer> unread = IntStream.rangeClosed(known.throughSchemaId() + 1, newest)
-                .boxed()
-                .toList();
-        for (List<Integer> page : Lists.partition(unread, SCHEMAS_PER_READ)) {
-            for (DefinitionPart part : tables.parts(table, DefinitionPart.Kind.SCHEMA, page)) {
-                SchemaParser.fromJson(part.getJson())
-                        .columns()
-                        .forEach(column -> ids.put(Columns.fold(column.name()), column.fieldId()));
-            }
-        }
+        Map<String, Integer> ids = new HashMap<>();
+        tables.columnNames(table).forEach((name, id) -> ids.put(Columns.fold(name), id));
         cache.put(table, new Known(newest, ids));
         return ids;
     }

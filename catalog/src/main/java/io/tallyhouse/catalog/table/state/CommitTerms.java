@@ -41,6 +41,7 @@ final class CommitTerms {
                 History.require(table, snapshotId, true);
             }
         }
+        Schemas.check(table, commit);
         Renderings.check(table, commit.getRenderingsList(), header.getCheckedAtIndex());
     }
 }

@@ -40,11 +40,15 @@ final class DefinitionVersions {
                 .setVersion(version + 1)
                 .setCreatedAtMs(table.head().getUpdatedAtMs())
                 .build();
+        // An engine may ask for the metadata file of its load for as long as its hold lasts.
+        long endMs = afterHolds(table);
+        Definition before = version > 0 ? table.definition() : next;
         if (version > 0) {
-            moveTags(table, table.definition(), next);
-            // An engine may ask for the metadata file of its load for as long as its hold lasts.
-            Timers.deleteRowAt(table, table.now.logTimeMs() + table.policy.getHoldMs() * 9 / 8, key(table, version));
+            moveTags(table, before, next);
+            Timers.deleteRowAt(table, endMs, key(table, version));
         }
+        Schemas.unlist(table, before, change, endMs);
+        PastColumns.add(table, options.getColumnNames());
         change.getAddedPartsList().forEach(part -> table.put(partKey(table, part.getKind(), part.getId()), part));
         table.put(key(table, next.getVersion()), next);
         table.editHead()
@@ -56,6 +60,15 @@ final class DefinitionVersions {
             table.tidySoon();
         }
         table.row.setRetention(options.getRetention()).setCompactionDisabled(options.getCompactionDisabled());
+    }
+
+    /** A time by which every hold that is taken now has ended. */
+    static long afterHolds(TableView table) {
+        return table.now.logTimeMs() + table.policy.getHoldMs() * 9 / 8;
+    }
+
+    static boolean isKept(TableView table, long version) {
+        return table.get(key(table, version)) != null;
     }
 
     static Definition version(TableView table, long version) {
@@ -111,7 +124,7 @@ final class DefinitionVersions {
         return table.key(RowKind.DEFINITION).addLong(version);
     }
 
-    private static Key partKey(TableView table, DefinitionPart.Kind kind, int id) {
+    static Key partKey(TableView table, DefinitionPart.Kind kind, int id) {
         return table.key(RowKind.PART).addByte(kind.getNumber()).addInt(id);
     }
 }

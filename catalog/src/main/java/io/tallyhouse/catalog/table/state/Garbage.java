@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import java.util.List;
 import java.util.Objects;
@@ -22,18 +23,50 @@ final class Garbage {
     /** The subject is a rendering's key. */
     private static final byte RENDERING = 'r';
 
+    /** The subject is a schema's id. */
+    private static final byte SCHEMA = 's';
+
     private Garbage() {}
 
     static void retireFile(TableEdit table, byte[] entryKey, long removedSnapshot) {
-        retire(table, removedSnapshot, FILE, entryKey);
+        retire(table, thing(removedSnapshot, FILE, entryKey));
     }
 
-    static void retireObject(TableEdit table, String path, long until) {
-        retire(table, until, OBJECT, path.getBytes(UTF_8));
+    /** @param version if not zero, the thing goes with this version of the definition at the latest */
+    static void retireObject(TableEdit table, String path, long until, long version) {
+        retire(table, thing(until, OBJECT, path.getBytes(UTF_8)), version);
     }
 
-    static void retireRendering(TableEdit table, Key rendering, long snapshotId) {
-        retire(table, snapshotId + 1, RENDERING, Key.tail(rendering.bytes(), Key.TABLE_PREFIX_BYTES));
+    static void retireRendering(TableEdit table, Key rendering, long snapshotId, long version) {
+        retire(table, thing(snapshotId + 1, RENDERING, Key.tail(rendering.bytes(), Key.TABLE_PREFIX_BYTES)), version);
+    }
+
+    static void retireSchema(TableEdit table, int id, long until) {
+        retire(table, thing(until, SCHEMA, Ints.toByteArray(id)));
+    }
+
+    static boolean schemaWaits(TableEdit table, int id, long from, long until) {
+        return waits(table, thing(until, SCHEMA, Ints.toByteArray(id)), from, until);
+    }
+
+    /**
+     * The floor never passes a head that does not move, such as a view's. So a thing that shows one version of the
+     * definition is looked at once a hold's length, and taken out of the queue when that version has gone.
+     *
+     * @param subject the version, then the thing
+     */
+    static void checkVersion(TableEdit table, byte[] subject) {
+        byte[] thing = Key.tail(subject, Long.BYTES);
+        Key queued = table.key(RowKind.RETIRED).add(thing);
+        if (table.get(queued) == null) {
+            return;
+        }
+        if (DefinitionVersions.isKept(table, Key.longAt(subject, 0))) {
+            Timers.set(table, DefinitionVersions.afterHolds(table), Timers.Action.CHECK_VERSION, subject);
+        } else {
+            table.delete(queued);
+            judgeOne(table, thing, false);
+        }
     }
 
     /** Called when a snapshot's last pin or tag goes. Nothing waits for one that is still retained. */
@@ -64,7 +97,7 @@ final class Garbage {
         List<Row> waiting = table.take(table.key(RowKind.WAITING).addLong(released.number()), limit);
         for (Row thing : waiting) {
             table.delete(thing);
-            judgeOne(table, Key.tail(thing.suffix(), Long.BYTES));
+            judgeOne(table, Key.tail(thing.suffix(), Long.BYTES), true);
         }
         if (waiting.size() < limit) {
             table.delete(released);
@@ -84,13 +117,13 @@ final class Garbage {
                 return;
             }
             table.delete(thing);
-            judgeOne(table, thing.suffix());
+            judgeOne(table, thing.suffix(), true);
             budget.spend(StepBudget.FILE);
         }
     }
 
-    /** @param thing its key in the retired queue: until, kind, subject */
-    private static void judgeOne(TableEdit table, byte[] thing) {
+    /** @param holdersNeedIt false for a rendering that no holder of its snapshot can still ask for */
+    private static void judgeOne(TableEdit table, byte[] thing, boolean holdersNeedIt) {
         long until = Key.longAt(thing, 0);
         byte[] subject = Key.tail(thing, Long.BYTES + 1);
         switch (thing[Long.BYTES]) {
@@ -100,7 +133,7 @@ final class Garbage {
                 }
             }
             case RENDERING -> {
-                if (!waits(table, thing, until - 1, until)) {
+                if (!holdersNeedIt || !waits(table, thing, until - 1, until)) {
                     table.delete(table.key(RowKind.RENDERING).add(subject));
                 }
             }
@@ -108,11 +141,12 @@ final class Garbage {
                 String path = new String(subject, UTF_8);
                 PathRow object = Objects.requireNonNull(table.path(path));
                 if (object.getUntilSnapshot() > until) {
-                    retireObject(table, path, object.getUntilSnapshot());
-                } else if (!waits(table, thing, object.getFromSnapshot(), until)) {
+                    retireObject(table, path, object.getUntilSnapshot(), 0);
+                } else if (!holdersNeedIt || !waits(table, thing, object.getFromSnapshot(), until)) {
                     KnownObjects.doom(table, path, object);
                 }
             }
+            case SCHEMA -> Schemas.judge(table, Ints.fromByteArray(subject), until);
             default -> throw new IllegalStateException("unknown kind of retired thing");
         }
     }
@@ -124,9 +158,22 @@ final class Garbage {
         return holder.isPresent();
     }
 
-    private static void retire(TableEdit table, long until, byte kind, byte[] subject) {
-        table.put(table.key(RowKind.RETIRED).addLong(until).addByte(kind).add(subject), TableEdit.NO_VALUE);
-        noteRetired(table, until);
+    /** Its key in the retired queue. */
+    private static byte[] thing(long until, byte kind, byte[] subject) {
+        return new Key().addLong(until).addByte(kind).add(subject).bytes();
+    }
+
+    private static void retire(TableEdit table, byte[] thing) {
+        table.put(table.key(RowKind.RETIRED).add(thing), TableEdit.NO_VALUE);
+        noteRetired(table, Key.longAt(thing, 0));
+    }
+
+    private static void retire(TableEdit table, byte[] thing, long version) {
+        retire(table, thing);
+        if (version != 0) {
+            byte[] subject = new Key().addLong(version).add(thing).bytes();
+            Timers.set(table, DefinitionVersions.afterHolds(table), Timers.Action.CHECK_VERSION, subject);
+        }
     }
 
     private static void noteRetired(TableEdit table, long until) {

@@ -176,6 +176,7 @@ final class Landing {
                 .setTotals(snapshot.getTotals())
                 .setMetadataVersion(head.getMetadataVersion() + 1);
         noteEffects(row.getSnapshot());
+        Schemas.use(table, row.getSnapshot());
         if (!draft.getWriterId().isEmpty()) {
             StreamingWriters.mark(table, draft.getWriterId(), row.getSnapshot());
         }

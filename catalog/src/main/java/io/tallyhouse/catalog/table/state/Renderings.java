@@ -61,7 +61,7 @@ final class Renderings {
                                 .setWrittenWallMs(object.getWrittenAtMs())
                                 .setFromSnapshot(snapshotId)
                                 .setUntilSnapshot(snapshotId + 1));
-                Garbage.retireObject(table, object.getPath(), snapshotId + 1);
+                Garbage.retireObject(table, object.getPath(), snapshotId + 1, rendering.getDefinitionVersion());
             } else {
                 extend(table, object.getPath(), snapshotId);
             }
@@ -73,7 +73,7 @@ final class Renderings {
             return winner;
         }
         table.put(key, rendering);
-        Garbage.retireRendering(table, key, snapshotId);
+        Garbage.retireRendering(table, key, snapshotId, rendering.getDefinitionVersion());
         return rendering;
     }
 

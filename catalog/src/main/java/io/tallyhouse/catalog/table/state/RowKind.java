@@ -46,7 +46,10 @@ enum RowKind {
     /** Stage id. */
     STAGE(20),
     /** Stage id, part index. */
-    STAGE_PART(21);
+    STAGE_PART(21),
+    /** Schema id. */
+    SCHEMA_USE(22),
+    COLUMN_NAMES(23);
 
     private final byte marker;
 

@@ -103,6 +103,7 @@ final class TableQueries {
                         table,
                         query.getHeldSnapshots().getFrom(),
                         query.getHeldSnapshots().getLimit()));
+            case COLUMN_NAMES -> reply.setColumnNames(PastColumns.read(table));
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table.state;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 
@@ -12,6 +13,10 @@ final class Timers {
         DELETE_ROW('r'),
         /** The subject is the stage's id. */
         END_STAGE('s'),
+        /** The subject is the schema's id. */
+        JUDGE_SCHEMA('h'),
+        /** See {@link Garbage#checkVersion}. */
+        CHECK_VERSION('v'),
         DROP_IF_UNNAMED('u');
 
         private final byte marker;
@@ -61,6 +66,8 @@ final class Timers {
                     table.delete(
                             Key.ofTable(table.id.tenant(), table.id.serial()).add(subject));
                 case END_STAGE -> Stages.discard(table, Longs.fromByteArray(subject), budget);
+                case JUDGE_SCHEMA -> Schemas.judge(table, Ints.fromByteArray(subject), 0);
+                case CHECK_VERSION -> Garbage.checkVersion(table, subject);
                 case DROP_IF_UNNAMED -> Names.dropIfUnnamed(table);
             }
         }
