@@ -7,7 +7,9 @@ import java.util.List;
 /** The options of replication. */
 public final class ReplicationSettings {
     public static final Setting<Integer> THREADS = Setting.count(
-            "replication.threads", 8, "Threads that run the groups, and as many for reads; at most half the cores");
+            "replication.threads",
+            8,
+            "Threads that apply commands as leader; as many apply as follower, and read. At most half the cores");
     public static final Setting<Long> CACHE_BYTES =
             Setting.bytes("replication.cache-bytes", 1L << 30, "Block cache shared by all groups");
     public static final Setting<Long> WRITE_BUFFER_BYTES =

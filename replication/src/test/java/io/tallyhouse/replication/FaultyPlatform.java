@@ -46,6 +46,7 @@ final class FaultyPlatform implements Platform {
     }
 
     final Gate loops = new Gate();
+    final Gate applies = new Gate();
     final Gate syncs = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
     volatile boolean dropsTimers;
@@ -81,6 +82,16 @@ final class FaultyPlatform implements Platform {
     @Override
     public Executor disk() {
         return task -> real.disk().execute(syncs.guard(task));
+    }
+
+    @Override
+    public Executor appliers() {
+        return task -> real.appliers().execute(applies.guard(task));
+    }
+
+    @Override
+    public Executor backgroundAppliers() {
+        return task -> real.backgroundAppliers().execute(applies.guard(task));
     }
 
     @Override

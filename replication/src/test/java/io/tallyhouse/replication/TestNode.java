@@ -83,11 +83,13 @@ final class TestNode {
 
     void pause() {
         platform.loops.shut();
+        platform.applies.shut();
         platform.syncs.shut();
     }
 
     void resume() {
         platform.syncs.open();
+        platform.applies.open();
         platform.loops.open();
     }
 

@@ -13,6 +13,12 @@ public interface Platform extends AutoCloseable {
     /** For slow disk work: opening, flushing and copying rows, and reading old entries. */
     Executor disk();
 
+    /** Applies the entries that a caller waits for. */
+    Executor appliers();
+
+    /** Applies followers' entries, in runs that would delay the others. */
+    Executor backgroundAppliers();
+
     Executor queries();
 
     long nanoTime();

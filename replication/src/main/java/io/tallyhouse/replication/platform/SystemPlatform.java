@@ -5,15 +5,16 @@ import io.tallyhouse.replication.ReplicationSettings;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +23,11 @@ public final class SystemPlatform implements Platform {
     private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
     private static final int DISK_THREADS = 8;
 
-    private final List<ThreadLoop> loops;
+    private final ThreadLoop loop = new ThreadLoop(threads("group-loop"));
     private final ExecutorService logWriter = pool("log-writer", 1);
     private final ExecutorService disk = pool("replica-disk", DISK_THREADS);
+    private final ExecutorService appliers;
+    private final ExecutorService backgroundAppliers;
     private final ExecutorService queries;
     private final SecureRandom random = new SecureRandom();
     private final InstantSource wallClock;
@@ -34,17 +37,15 @@ public final class SystemPlatform implements Platform {
         int threads = Math.min(
                 settings.get(ReplicationSettings.THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
-        ThreadFactory loopThreads = threads("group-loop");
-        this.loops = Stream.generate(() -> new ThreadLoop(loopThreads))
-                .limit(threads)
-                .toList();
-        this.queries = pool("group-query", threads);
+        this.appliers = warmPool("applier", threads);
+        this.backgroundAppliers = warmPool("follower-applier", threads);
+        this.queries = warmPool("group-query", threads);
         this.wallClock = wallClock;
     }
 
     @Override
     public Loop loop(int group) {
-        return loops.get(Math.floorMod(group, loops.size()));
+        return loop;
     }
 
     @Override
@@ -58,8 +59,18 @@ public final class SystemPlatform implements Platform {
     }
 
     @Override
+    public Executor appliers() {
+        return unlessClosed(appliers);
+    }
+
+    @Override
+    public Executor backgroundAppliers() {
+        return unlessClosed(backgroundAppliers);
+    }
+
+    @Override
     public Executor queries() {
-        return queries;
+        return unlessClosed(queries);
     }
 
     @Override
@@ -79,7 +90,9 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public void close() {
-        loops.forEach(loop -> loop.thread.close());
+        loop.thread.close();
+        appliers.close();
+        backgroundAppliers.close();
         queries.close();
         disk.close();
         logWriter.close();
@@ -95,6 +108,26 @@ public final class SystemPlatform implements Platform {
                 new LinkedBlockingQueue<>(),
                 threads(name),
                 new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /** This kind of pool wakes the thread that slept last, whose caches are still warm. */
+    private static ExecutorService warmPool(String name, int size) {
+        ForkJoinPool.ForkJoinWorkerThreadFactory named = pool -> {
+            ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+            thread.setName(name + "-" + thread.threadId());
+            return thread;
+        };
+        return new ForkJoinPool(size, named, (_, problem) -> LOG.error("A {} task failed", name, problem), true);
+    }
+
+    private static Executor unlessClosed(ExecutorService pool) {
+        return task -> {
+            try {
+                pool.execute(task);
+            } catch (RejectedExecutionException closed) {
+                LOG.debug("Dropping a task that came after the stop");
+            }
+        };
     }
 
     private static ThreadFactory threads(String name) {

@@ -1,19 +1,22 @@
 package io.tallyhouse.replication.raft;
 
 import com.google.protobuf.ByteString;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.impl.statemachine.NoOp;
-import io.microraft.model.log.LogEntry;
-import io.tallyhouse.replication.StateMachine;
-import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Batch;
+import io.tallyhouse.replication.wire.Entry;
+import io.tallyhouse.replication.wire.Members;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Applies committed entries to the rows, and keeps MicroRaft's log on the heap short. */
+/** Queues committed entries for the rows, and keeps MicroRaft's log on the heap short. */
 final class Applier implements io.microraft.statemachine.StateMachine, InternalCommitAware {
     /** MicroRaft snapshots at every multiple of this, unless there is a snapshot there already. */
     static final int SNAPSHOT_INTERVAL = 2048;
@@ -21,48 +24,34 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
     private static final int KEPT_ENTRIES = SNAPSHOT_INTERVAL / 10;
     private static final long KEPT_BYTES = 1 << 20;
 
-    private final StateMachine machine;
-    private final RowStore rows;
+    private final ApplyQueue queue;
     private final Supplier<RaftNodeImpl> node;
-    private final Runnable onApplied;
-    private final Consumer<Throwable> halt;
+    private Members members;
     private long bytesSinceTrim;
 
-    Applier(
-            StateMachine machine,
-            RowStore rows,
-            Supplier<RaftNodeImpl> node,
-            Runnable onApplied,
-            Consumer<Throwable> halt) {
-        this.machine = machine;
-        this.rows = rows;
+    Applier(ApplyQueue queue, Members members, Supplier<RaftNodeImpl> node) {
+        this.queue = queue;
+        this.members = members;
         this.node = node;
-        this.onApplied = onApplied;
-        this.halt = halt;
     }
 
-    /** Returns the replies, or the error: if that were thrown, MicroRaft would log the commands and carry on. */
     @Override
-    public Object runOperation(long index, Object operation) {
-        try {
-            RaftLog log = node.get().state().log();
-            LogEntry entry = log.getLogEntry(index);
-            List<ByteString> replies = rows.apply(Models.entry(entry), machine);
-            bytesSinceTrim += Models.sizeBytes(entry);
-            if (index % SNAPSHOT_INTERVAL == 0 || bytesSinceTrim > KEPT_BYTES) {
-                trim(log, index);
-            }
-            onApplied.run();
-            return replies;
-        } catch (RuntimeException | Error problem) {
-            halt.accept(problem);
-            return problem;
+    public CompletableFuture<List<ByteString>> runOperation(long index, Object operation) {
+        RaftState state = node.get().state();
+        Entry entry = Models.entry(state.log().getLogEntry(index));
+        if (entry.hasChange()) {
+            members = entry.getChange().getMembers();
         }
+        bytesSinceTrim += entry.getSerializedSize();
+        if (index % SNAPSHOT_INTERVAL == 0 || bytesSinceTrim > KEPT_BYTES) {
+            trim(state.log(), entry);
+        }
+        return queue.add(entry, state.role() == RaftRole.LEADER);
     }
 
     @Override
     public void onInternalCommit(long index) {
-        runOperation(index, NoOp.INSTANCE);
+        var _ = runOperation(index, NoOp.INSTANCE);
     }
 
     @Override
@@ -70,10 +59,10 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
         return Batch.getDefaultInstance();
     }
 
-    /** Reached only after a failed apply. MicroRaft's own trimming can move the log's start back onto empty slots. */
+    /** Never reached, since {@link #trim} comes first. MicroRaft's own trimming can move the log's start back onto empty slots. */
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
-        throw new IllegalStateException("entry " + index + " was not applied");
+        throw new IllegalStateException("the log was not trimmed at entry " + index);
     }
 
     @Override
@@ -81,13 +70,19 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
         // Called only at start, for the rows that are already open.
     }
 
-    private void trim(RaftLog log, long index) {
+    private void trim(RaftLog log, Entry last) {
+        long index = last.getIndex();
         long dropThrough = index;
         long keptBytes = 0;
         while (index - dropThrough < KEPT_ENTRIES && keptBytes < KEPT_BYTES && log.containsLogEntry(dropThrough)) {
             keptBytes += Models.sizeBytes(log.getLogEntry(dropThrough--));
         }
-        log.setSnapshot(Models.snapshot(rows.applied()), dropThrough);
+        Applied reached = Applied.newBuilder()
+                .setIndex(index)
+                .setTerm(last.getTerm())
+                .setMembers(members)
+                .build();
+        log.setSnapshot(Models.snapshot(reached), dropThrough);
         bytesSinceTrim = 0;
     }
 }

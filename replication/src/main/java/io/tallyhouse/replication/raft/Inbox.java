@@ -17,8 +17,10 @@ final class Inbox {
     private final GroupContext context;
     private final RaftNodeImpl node;
     private final Followers followers;
+    private final ApplyQueue applying;
 
-    Inbox(GroupContext context, RaftNodeImpl node, Followers followers) {
+    Inbox(GroupContext context, RaftNodeImpl node, Followers followers, ApplyQueue applying) {
+        this.applying = applying;
         this.context = context;
         this.node = node;
         this.followers = followers;
@@ -114,7 +116,7 @@ final class Inbox {
 
     private @Nullable RaftMessage append(RaftEndpoint sender, Envelope envelope) {
         Append append = envelope.getAppend();
-        if (append.getEntriesCount() > 0 && context.log().isBacklogged()) {
+        if (append.getEntriesCount() > 0 && (context.log().isBacklogged() || applying.isBacklogged())) {
             return null;
         }
         return Models.FACTORY

@@ -41,6 +41,7 @@ final class LeaderDesk {
             GroupContext context,
             RaftNodeImpl node,
             RowStore rows,
+            ApplyQueue applying,
             Followers followers,
             Supplier<Standing> standing,
             Consumer<Throwable> halt) {
@@ -50,8 +51,8 @@ final class LeaderDesk {
         this.followers = followers;
         this.standing = standing;
         LeaderClock clock = new LeaderClock(context, node.state(), rows);
-        this.proposals = new Proposals(context, node, rows, clock);
-        this.queries = new Queries(context, node, rows, clock, halt);
+        this.proposals = new Proposals(context, node, rows, applying, clock, this::wake);
+        this.queries = new Queries(context, node, rows, applying, clock, halt);
         this.handover = new Handover(context, node, followers);
     }
 
@@ -73,7 +74,7 @@ final class LeaderDesk {
 
     /** MicroRaft is not reentrant, so its callbacks only ask for the work to be done later. */
     void wake() {
-        if (!(proposals.queue().isEmpty() && queries.queue().isEmpty()) && woken.compareAndSet(false, true)) {
+        if ((proposals.isReady() || !queries.queue().isEmpty()) && woken.compareAndSet(false, true)) {
             context.loop().execute(() -> {
                 woken.set(false);
                 work();
@@ -88,8 +89,8 @@ final class LeaderDesk {
     }
 
     void close() {
-        proposals.queue().close();
-        queries.queue().close();
+        proposals.close();
+        queries.close();
         closed.complete(Replies.NOT_LEADER);
     }
 

@@ -10,7 +10,10 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Reply;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposals {
     private static final int ENTRY_COMMANDS = 256;
+    /** Past this, commands wait where they can still be refused. */
+    private static final int MAX_UNAPPLIED_ENTRIES = 3;
     /** An idle group records the time this often, which bounds what a failover adds to a lease. */
     private static final long IDLE_ENTRY_MS = 10_000;
 
@@ -29,9 +34,22 @@ final class Proposals {
     private final RequestQueue queue;
     private final DistributionSummary entrySizes;
     private final Reply unknown;
-    private List<RequestQueue.Request> inFlight = List.of();
+    private final ApplyQueue applying;
+    private final Runnable wake;
+    /** Those that are in the log, oldest first. */
+    private final Deque<RequestQueue.Request> unanswered = new ArrayDeque<>();
 
-    Proposals(GroupContext context, RaftNodeImpl node, RowStore rows, LeaderClock clock) {
+    private volatile boolean replicating;
+
+    Proposals(
+            GroupContext context,
+            RaftNodeImpl node,
+            RowStore rows,
+            ApplyQueue applying,
+            LeaderClock clock,
+            Runnable wake) {
+        this.applying = applying;
+        this.wake = wake;
         this.context = context;
         this.node = node;
         this.rows = rows;
@@ -46,9 +64,15 @@ final class Proposals {
         return queue;
     }
 
+    /** From any thread: whether {@link #appendNext} has work that it will not be called for anyway. */
+    boolean isReady() {
+        return !replicating && !queue.isEmpty();
+    }
+
     void appendNext() {
         RaftState state = node.state();
         if (state.commitIndex() < state.log().lastLogOrSnapshotIndex()
+                || applying.size() >= MAX_UNAPPLIED_ENTRIES
                 || context.log().isBacklogged()) {
             return;
         }
@@ -56,34 +80,48 @@ final class Proposals {
         if (queue.isEmpty() && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
-        inFlight = queue.take(ENTRY_COMMANDS, Outbox.APPEND_BYTES);
+        List<RequestQueue.Request> requests = queue.take(ENTRY_COMMANDS, Outbox.APPEND_BYTES);
         Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
-        inFlight.forEach(request -> batch.addCommands(request.payload()));
-        entrySizes.record(inFlight.size());
-        var _ = node.<List<ByteString>>replicate(batch.build()).whenComplete(this::finish);
+        requests.forEach(request -> batch.addCommands(request.payload()));
+        entrySizes.record(requests.size());
+        forgetAnswered();
+        unanswered.addAll(requests);
+        replicating = true;
+        var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
+                .whenComplete((committed, _) -> replicated(requests, committed));
     }
 
     void expire() {
         queue.refuseOverdue();
-        if (!inFlight.isEmpty() && queue.isOverdue(inFlight.getLast())) {
-            queue.answer(takeInFlight(), unknown);
+        forgetAnswered();
+        while (!unanswered.isEmpty() && queue.isOverdue(unanswered.getFirst())) {
+            queue.answer(unanswered.removeFirst(), unknown);
         }
     }
 
-    private void finish(@Nullable Ordered<List<ByteString>> applied, @Nullable Throwable problem) {
-        List<RequestQueue.Request> requests = takeInFlight();
-        for (int i = 0; i < requests.size(); i++) {
-            queue.answer(
-                    requests.get(i),
-                    applied == null
-                            ? unknown
-                            : Replies.result(applied.getResult().get(i)));
+    void close() {
+        queue.close();
+        queue.answer(List.copyOf(unanswered), unknown);
+    }
+
+    private void forgetAnswered() {
+        while (!unanswered.isEmpty() && unanswered.getFirst().reply().isDone()) {
+            unanswered.removeFirst();
         }
     }
 
-    private List<RequestQueue.Request> takeInFlight() {
-        List<RequestQueue.Request> requests = inFlight;
-        inFlight = List.of();
-        return requests;
+    private void replicated(
+            List<RequestQueue.Request> requests, @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
+        replicating = false;
+        if (committed == null) {
+            queue.answer(requests, unknown);
+        } else {
+            var _ = committed.getResult().thenAccept(replies -> {
+                for (int i = 0; i < requests.size(); i++) {
+                    queue.answer(requests.get(i), Replies.result(replies.get(i)));
+                }
+            });
+        }
+        wake.run();
     }
 }

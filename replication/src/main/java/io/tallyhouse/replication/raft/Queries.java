@@ -10,11 +10,12 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Reply;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -30,9 +31,18 @@ final class Queries {
     private final LeaderClock clock;
     private final RequestQueue queue;
     private final Consumer<Throwable> halt;
-    private final Deque<List<RequestQueue.Request>> unconfirmed = new ArrayDeque<>();
+    private final ApplyQueue applying;
+    /** For their confirmation, or for the rows to catch up with it. */
+    private final Queue<List<RequestQueue.Request>> waiting = new ConcurrentLinkedQueue<>();
 
-    Queries(GroupContext context, RaftNodeImpl node, RowStore rows, LeaderClock clock, Consumer<Throwable> halt) {
+    Queries(
+            GroupContext context,
+            RaftNodeImpl node,
+            RowStore rows,
+            ApplyQueue applying,
+            LeaderClock clock,
+            Consumer<Throwable> halt) {
+        this.applying = applying;
         this.context = context;
         this.node = node;
         this.rows = rows;
@@ -50,18 +60,17 @@ final class Queries {
             return;
         }
         List<RequestQueue.Request> requests = queue.take(Integer.MAX_VALUE, Long.MAX_VALUE);
-        unconfirmed.add(requests);
+        waiting.add(requests);
         var _ = node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
                 .whenComplete((confirmed, _) -> {
-                    if (!unconfirmed.remove(requests)) {
-                        return;
-                    }
-                    // After a failed apply MicroRaft counts entries that the rows lack.
-                    if (confirmed != null
-                            && confirmed.getCommitIndex() == rows.applied().getIndex()) {
-                        runAll(requests);
+                    if (confirmed == null) {
+                        redirect(requests);
                     } else {
-                        queue.answer(requests, Replies.NOT_LEADER);
+                        LogPosition confirmedAt = clock.now();
+                        var _ = applying.caughtUp()
+                                .thenRunAsync(
+                                        () -> runAll(requests, confirmedAt),
+                                        context.platform().queries());
                     }
                 });
     }
@@ -69,32 +78,49 @@ final class Queries {
     /** MicroRaft lets a leader that hears only from learners stay, with its queries unconfirmed. */
     void expire() {
         queue.refuseOverdue();
-        while (!unconfirmed.isEmpty() && queue.isOverdue(unconfirmed.getFirst().getLast())) {
-            queue.answer(unconfirmed.removeFirst(), Replies.NOT_LEADER);
+        waiting.stream().filter(requests -> queue.isOverdue(requests.getLast())).forEach(this::redirect);
+    }
+
+    void close() {
+        queue.close();
+        waiting.forEach(this::redirect);
+    }
+
+    private void redirect(List<RequestQueue.Request> requests) {
+        if (waiting.remove(requests)) {
+            queue.answer(requests, Replies.NOT_LEADER);
         }
     }
 
-    private void runAll(List<RequestQueue.Request> requests) {
-        LogPosition position = clock.now();
+    private void runAll(List<RequestQueue.Request> requests, LogPosition confirmedAt) {
+        if (!waiting.remove(requests)) {
+            return;
+        }
         RowSnapshot snapshot;
         try {
             snapshot = rows.snapshot();
         } catch (RuntimeException problem) {
-            halt.accept(problem);
+            context.loop().execute(() -> halt.accept(problem));
             queue.answer(requests, Replies.NOT_LEADER);
             return;
         }
+        Applied reached = rows.applied();
+        LogPosition position = new LogPosition(
+                confirmedAt.index(),
+                Math.max(confirmedAt.logTimeMs(), reached.getLogTimeMs()),
+                Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
         AtomicInteger running = new AtomicInteger(requests.size());
-        for (RequestQueue.Request request : requests) {
-            context.platform().queries().execute(() -> {
-                Reply reply =
-                        queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, snapshot);
-                if (running.decrementAndGet() == 0) {
-                    snapshot.close();
-                }
-                queue.answer(request, reply);
-            });
+        Consumer<RequestQueue.Request> answer = request -> {
+            Reply reply = queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, snapshot);
+            if (running.decrementAndGet() == 0) {
+                snapshot.close();
+            }
+            queue.answer(request, reply);
+        };
+        for (RequestQueue.Request request : requests.subList(1, requests.size())) {
+            context.platform().queries().execute(() -> answer.accept(request));
         }
+        answer.accept(requests.getFirst());
     }
 
     private Reply run(ByteString query, LogPosition position, RowSnapshot snapshot) {

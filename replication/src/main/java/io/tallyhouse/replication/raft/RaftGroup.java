@@ -38,6 +38,7 @@ public final class RaftGroup {
     private final Timers timers;
     private final RaftNodeImpl node;
     private final Followers followers;
+    private final ApplyQueue applying;
     private final Inbox inbox;
     private final LeaderDesk desk;
     private final Consumer<Throwable> onHalt;
@@ -55,6 +56,8 @@ public final class RaftGroup {
         this.startNanos = context.platform().nanoTime();
         this.timers = new Timers(context, this::node);
         this.followers = new Followers(context, this::node);
+        this.applying = new ApplyQueue(
+                context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(context.group())
                 .setRestoredState(restoredState(context, rows.applied(), tail))
@@ -65,11 +68,11 @@ public final class RaftGroup {
                 .setStore(new LogStore(context, this::node))
                 .setTransport(
                         new Outbox(context, this::node, new CatchUp(context, this::node, followers), this::mayCampaign))
-                .setStateMachine(new Applier(context.machine(), rows, this::node, this::wake, this::halt))
+                .setStateMachine(new Applier(applying, rows.applied().getMembers(), this::node))
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
-        this.inbox = new Inbox(context, node, followers);
-        this.desk = new LeaderDesk(context, node, rows, followers, this::standing, this::halt);
+        this.inbox = new Inbox(context, node, followers, applying);
+        this.desk = new LeaderDesk(context, node, rows, applying, followers, this::standing, this::halt);
     }
 
     public void start() {
@@ -80,6 +83,7 @@ public final class RaftGroup {
     public void stop() {
         stopped = true;
         var _ = node.terminate();
+        applying.close();
         desk.close();
     }
 
@@ -110,6 +114,11 @@ public final class RaftGroup {
                 .setLeads(leads())
                 .addAllCaughtUp(followers.caughtUp())
                 .build();
+    }
+
+    /** The rows have reached this index, or soon will. */
+    public long commitIndex() {
+        return node.state().commitIndex();
     }
 
     /** From any thread. */
@@ -149,6 +158,12 @@ public final class RaftGroup {
         }
         context.loop().schedule(this::tick, timers.untilNextTick());
         timers.tick();
+        applying.tick();
+        if (leads()
+                && applying.isStalled()
+                && !node.state().remoteVotingMembers().isEmpty()) {
+            node.toFollower(node.state().term());
+        }
         desk.tick();
     }
 
@@ -175,7 +190,11 @@ public final class RaftGroup {
         boolean waits = context.platform().nanoTime() - startNanos < headStart.toNanos()
                 && !preferredLeader.equals(context.transport().self())
                 && context.transport().isConnected(preferredLeader);
-        return !waits && !stopped && node.state().role() != RaftRole.LEARNER && inbox.reachesFloor(last());
+        return !waits
+                && !stopped
+                && !applying.isStalled()
+                && node.state().role() != RaftRole.LEARNER
+                && inbox.reachesFloor(last());
     }
 
     private static RaftConfig config(Duration leaderTimeout) {

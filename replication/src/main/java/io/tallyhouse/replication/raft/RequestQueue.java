@@ -53,9 +53,11 @@ final class RequestQueue {
         return taken;
     }
 
+    /** The first answer counts. */
     void answer(Request request, Reply reply) {
-        bytes.addAndGet(-(request.payload().size() + OVERHEAD_BYTES));
-        request.reply().complete(reply);
+        if (request.reply().complete(reply)) {
+            bytes.addAndGet(-(request.payload().size() + OVERHEAD_BYTES));
+        }
     }
 
     void answer(List<Request> requests, Reply reply) {

@@ -86,7 +86,7 @@ final class Session {
         RaftGroup running = raft;
         if (running != null && stored != null) {
             running.receive(fromNode, envelope);
-            if (envelope.getAppend().getCopyBelow() > stored.rows().applied().getIndex()
+            if (envelope.getAppend().getCopyBelow() > running.commitIndex()
                     && envelope.getToIncarnation() == context.self().getIncarnation()) {
                 copyFrom(fromNode);
             }
@@ -231,7 +231,7 @@ final class Session {
     /** Entries that arrived meanwhile may have taken the rows past the copy, which would then take them back. */
     private void copyFrom(String source) {
         copier.start(source, index -> {
-            if (stored == null || stored.rows().applied().getIndex() < index) {
+            if (stored == null || standing().getCommitIndex() < index) {
                 replica.installIncoming();
             }
         });

@@ -97,6 +97,7 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
         while (rows.applied().getIndex() < committed) {
             for (Entry entry : log.read(rows.applied().getIndex() + 1, committed, REPLAY_STEP_BYTES)) {
                 rows.apply(entry, context.machine());
+                rows.storeIfFull();
             }
         }
         return new StoredReplica(rows, log.read(rows.applied().getIndex() + 1, log.lastIndex(), Long.MAX_VALUE));

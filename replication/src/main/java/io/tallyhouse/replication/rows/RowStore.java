@@ -37,6 +37,8 @@ public final class RowStore {
     /** An entry failed partway, so nothing more may be stored or read. */
     private boolean broken;
 
+    private boolean closed;
+
     private RowStore(Database database) {
         this.database = database;
     }
@@ -45,10 +47,10 @@ public final class RowStore {
     public static void create(Path directory, Databases databases, Members founders) {
         RowStore store = new RowStore(databases.create(directory));
         try {
-            store.advance(Applied.newBuilder()
+            store.applied = Applied.newBuilder()
                     .setFormatVersion(FORMAT_VERSION)
                     .setMembers(founders)
-                    .build());
+                    .build();
             store.flush(_ -> {});
         } finally {
             store.closeNow();
@@ -98,14 +100,21 @@ public final class RowStore {
             replies.add(database.run(rows -> machine.apply(command, position, rows)));
         }
         broken = false;
-        advance(applied.toBuilder()
+        applied = applied.toBuilder()
                 .setIndex(entry.getIndex())
                 .setTerm(entry.getTerm())
                 .setLogTimeMs(position.logTimeMs())
                 .setWallTimeMs(position.wallTimeMs())
                 .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
-                .build());
+                .build();
         return replies;
+    }
+
+    /** Call it after each entry, once its replies are on their way. */
+    public synchronized void storeIfFull() {
+        if (!closed && database.isFull()) {
+            store();
+        }
     }
 
     public synchronized RowSnapshot snapshot() {
@@ -156,7 +165,8 @@ public final class RowStore {
     }
 
     /** For a store that no other thread has seen. */
-    public void closeNow() {
+    public synchronized void closeNow() {
+        closed = true;
         try {
             store();
         } finally {
@@ -182,13 +192,6 @@ public final class RowStore {
         stored = found;
     }
 
-    private synchronized void advance(Applied next) {
-        applied = next;
-        if (database.isFull()) {
-            store();
-        }
-    }
-
     /** Brings the database up to the last applied entry, if it can be, and returns the index that it is at. */
     private synchronized long store() {
         if (!broken && !stored.equals(applied)) {
@@ -204,8 +207,8 @@ public final class RowStore {
     }
 
     private void requireWhole() {
-        if (broken) {
-            throw Failure.UNAVAILABLE.because("the replica has stopped on an error");
+        if (broken || closed) {
+            throw Failure.UNAVAILABLE.because("the replica has stopped");
         }
     }
 

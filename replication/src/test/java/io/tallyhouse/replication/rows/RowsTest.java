@@ -101,7 +101,9 @@ class RowsTest {
                 .setIndex(store.applied().getIndex() + 1)
                 .setBatch(Batch.newBuilder().addCommands(ByteString.EMPTY))
                 .build();
-        return store.apply(entry, machine(command)).getFirst().toStringUtf8();
+        String reply = store.apply(entry, machine(command)).getFirst().toStringUtf8();
+        store.storeIfFull();
+        return reply;
     }
 
     private static StateMachine machine(Function<WritableRows, String> command) {

@@ -1,0 +1,142 @@
+package io.tallyhouse.replication.raft;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Entry;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a group's committed entries in order, off the loop, so that no vote or acknowledgement waits for rows. Nobody
+ * waits for a follower's rows either, so its entries gather and are applied in runs, while the code is in the cache.
+ * Thread-safe.
+ */
+final class ApplyQueue {
+    private static final long RUN_BYTES = 256 << 10;
+    private static final long MAX_BYTES = 16 << 20;
+    private static final int OVERHEAD_BYTES = 256;
+    private static final Duration STALL = Duration.ofSeconds(2);
+
+    private record Committed(Entry entry, long bytes, CompletableFuture<List<ByteString>> replies) {}
+
+    private final GroupContext context;
+    private final RowStore rows;
+    private final Runnable onApplied;
+    private final Consumer<Throwable> onFailure;
+    /** An entry stays here until it has been applied. */
+    private final Deque<Committed> waiting = new ArrayDeque<>();
+
+    private long bytes;
+    private long progressNanos;
+    /** Someone waits for the newest entry. */
+    private boolean urgent;
+
+    private boolean running;
+    private boolean closed;
+
+    /** The callbacks run on an applying thread. */
+    ApplyQueue(GroupContext context, RowStore rows, Runnable onApplied, Consumer<Throwable> onFailure) {
+        this.context = context;
+        this.rows = rows;
+        this.onApplied = onApplied;
+        this.onFailure = onFailure;
+    }
+
+    /** The replies to the entry's commands; they never come if the queue is closed first. */
+    CompletableFuture<List<ByteString>> add(Entry entry, boolean awaited) {
+        Committed committed =
+                new Committed(entry, (long) entry.getSerializedSize() + OVERHEAD_BYTES, new CompletableFuture<>());
+        synchronized (this) {
+            waiting.add(committed);
+            bytes += committed.bytes();
+            urgent = awaited;
+        }
+        startIfDue(RUN_BYTES);
+        return committed.replies();
+    }
+
+    /** Completes once every entry so far has been applied. */
+    synchronized CompletableFuture<?> caughtUp() {
+        return waiting.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : waiting.getLast().replies();
+    }
+
+    /** Applies what has gathered. */
+    void tick() {
+        startIfDue(0);
+    }
+
+    synchronized int size() {
+        return waiting.size();
+    }
+
+    /** The rows are so far behind that no more entries should be taken. */
+    synchronized boolean isBacklogged() {
+        return bytes > MAX_BYTES;
+    }
+
+    /** The rows' disk hangs, or their threads are starved; another replica should lead. */
+    synchronized boolean isStalled() {
+        return running && context.platform().nanoTime() - progressNanos > STALL.toNanos();
+    }
+
+    /** What is left is in the log, and is applied when the rows are next opened. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    private void startIfDue(long enoughBytes) {
+        Executor threads;
+        synchronized (this) {
+            if (running || closed || waiting.isEmpty() || (!urgent && bytes < enoughBytes)) {
+                return;
+            }
+            running = true;
+            progressNanos = context.platform().nanoTime();
+            threads =
+                    urgent ? context.platform().appliers() : context.platform().backgroundAppliers();
+        }
+        threads.execute(this::run);
+    }
+
+    /** One turn takes only what was waiting, so that a busy group cannot keep a thread from the others. */
+    private void run() {
+        try {
+            for (int left = size(); left > 0; left--) {
+                Committed next = first();
+                if (next == null) {
+                    return;
+                }
+                List<ByteString> replies = rows.apply(next.entry(), context.machine());
+                applied(next);
+                next.replies().complete(replies);
+                onApplied.run();
+                rows.storeIfFull();
+            }
+        } catch (RuntimeException | Error problem) {
+            close();
+            onFailure.accept(problem);
+        }
+        synchronized (this) {
+            running = false;
+        }
+        startIfDue(RUN_BYTES);
+    }
+
+    private synchronized @Nullable Committed first() {
+        return closed ? null : waiting.peek();
+    }
+
+    private synchronized void applied(Committed committed) {
+        waiting.remove();
+        bytes -= committed.bytes();
+        progressNanos = context.platform().nanoTime();
+    }
+}
