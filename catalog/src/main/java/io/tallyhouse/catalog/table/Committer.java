@@ -24,6 +24,7 @@ import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
@@ -51,6 +52,20 @@ final class Committer implements Commits {
     @Override
     public CommitResult commit(TableRef table, Commit commit) {
         return commit(table, commit, false);
+    }
+
+    @Override
+    public CompletableFuture<Optional<CommitResult>> tryCommit(TableRef table, Commit commit) {
+        CommitPlan plan = new CommitPlan(commit, false);
+        plan.acceptKnownUploads();
+        List<FileChanges> parts = plan.parts();
+        if (parts.size() > 1 || !plan.uncheckedFiles().isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        TableCommand.Land.Builder land =
+                TableCommand.Land.newBuilder().setHeader(plan.header(0)).setChanges(parts.getFirst());
+        return shards.send(command(target(table)).setLand(land))
+                .thenApply(reply -> reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty());
     }
 
     @Override

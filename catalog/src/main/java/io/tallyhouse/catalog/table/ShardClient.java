@@ -85,7 +85,8 @@ final class ShardClient {
     TableReply read(TableQuery.Builder query) {
         ByteString request =
                 ShardSection.TABLES.address(query.setPolicy(policy).build().toByteString());
-        return afterLandings(query.getTarget(), 0, () -> parse(groups.query(shardOf(query.getTarget()), request)));
+        return afterLandings(
+                query.getTarget(), 0, () -> Futures.await(parse(groups.query(shardOf(query.getTarget()), request))));
     }
 
     /** Begins a staged commit and sees it through. */
@@ -125,6 +126,11 @@ final class ShardClient {
     }
 
     private TableReply propose(TableCommand.Builder command) {
+        return Futures.await(send(command));
+    }
+
+    /** The shard's reply as it is, which may be a refusal or ask for more. */
+    CompletableFuture<TableReply> send(TableCommand.Builder command) {
         ByteString request =
                 ShardSection.TABLES.address(command.setPolicy(policy).build().toByteString());
         if (request.size() > Groups.MAX_COMMAND_BYTES) {
@@ -140,7 +146,7 @@ final class ShardClient {
         return target.getShard();
     }
 
-    private static TableReply parse(CompletableFuture<ByteString> reply) {
-        return Messages.parse(TableReply.parser(), Futures.await(reply));
+    private static CompletableFuture<TableReply> parse(CompletableFuture<ByteString> reply) {
+        return reply.thenApply(bytes -> Messages.parse(TableReply.parser(), bytes));
     }
 }

@@ -87,6 +87,11 @@ final class ShardTables implements Tables {
     }
 
     @Override
+    public Optional<TableLayout> cachedLayout(TableId table) {
+        return Optional.ofNullable(layouts.getIfPresent(table));
+    }
+
+    @Override
     public TableLayout layout(TableId table, long minVersion) {
         TableLayout cached = layouts.getIfPresent(table);
         if (cached != null && cached.definition().getVersion() >= minVersion) {

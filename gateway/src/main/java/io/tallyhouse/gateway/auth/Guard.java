@@ -78,6 +78,16 @@ public final class Guard {
         }
     }
 
+    /** Whether {@link #confirm} would pass with nothing to do. */
+    public boolean isConfirmed(Client client) {
+        long nowMs = clock.millis();
+        Check check = checks.getIfPresent(client);
+        return check != null
+                && check.current()
+                && Math.abs(nowMs - check.atMs()) <= TRUST_MS
+                && nowMs < check.nextAtMs().get();
+    }
+
     /** Makes this node notice a change to the tenant at once. */
     public void forget(String tenantName) {
         checks.asMap().keySet().removeIf(client -> client.tenant().name().equals(tenantName));

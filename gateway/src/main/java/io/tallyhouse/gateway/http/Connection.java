@@ -19,9 +19,7 @@ import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +32,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private final Dispatcher dispatcher;
-    private final Executor handlers;
     private final Standing standing;
     /** What a pipelining client sent early. Reading stops while it holds anything. */
     private final Queue<HttpObject> early = new ArrayDeque<>(0);
@@ -49,9 +46,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private volatile boolean handlerRunning;
     private volatile long activeAtNanos = System.nanoTime();
 
-    Connection(Dispatcher dispatcher, Executor handlers, Standing standing) {
+    Connection(Dispatcher dispatcher, Standing standing) {
         this.dispatcher = dispatcher;
-        this.handlers = handlers;
         this.standing = standing;
     }
 
@@ -134,19 +130,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         standing.served();
         boolean reuse = keepAlive;
         handlerRunning = true;
-        try {
-            handlers.execute(() -> answer(context, exchange, reuse));
-        } catch (RejectedExecutionException stopping) {
-            handlerRunning = false;
-            throw Failure.UNAVAILABLE.because("this node is stopping");
-        }
         answering = true;
         receiving = null;
+        dispatcher
+                .answers()
+                .start(exchange, context.executor(), response -> answer(context, exchange, response, reuse));
     }
 
-    /** The one method that runs on the request's own thread. */
-    private void answer(ChannelHandlerContext context, Exchange exchange, boolean reuse) {
-        Response response = dispatcher.run(exchange);
+    /** The one method that may run on the request's own thread. */
+    private void answer(ChannelHandlerContext context, Exchange exchange, Response response, boolean reuse) {
         activeAtNanos = System.nanoTime();
         handlerRunning = false;
         send(context, response, reuse).addListener(_ -> {

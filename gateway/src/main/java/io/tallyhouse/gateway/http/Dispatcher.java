@@ -1,36 +1,20 @@
 package io.tallyhouse.gateway.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tallyhouse.admission.Admission;
-import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.Seat;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
-import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Admits a request by its head, before any of its body is kept, and later runs its handler. */
+/** Admits a request by its head, before any of its body is kept. */
 public final class Dispatcher {
-    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
     private static final long MAX_ANONYMOUS_BODY_BYTES = 8 << 10;
-    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
-            .mapToObj(Duration::ofMillis)
-            .toArray(Duration[]::new);
-
-    private record Outcome(Route route, int status) {}
 
     private final Routes routes;
     private final Guard guard;
@@ -38,7 +22,7 @@ public final class Dispatcher {
     private final long maxBodyBytes;
     private final MemoryBudget budget;
     private final MeterRegistry metrics;
-    private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
+    private final Answers answers;
 
     public Dispatcher(
             Routes routes,
@@ -56,6 +40,7 @@ public final class Dispatcher {
         this.maxBodyBytes = maxBodyBytes;
         this.budget = new MemoryBudget(bufferBytes);
         this.metrics = metrics;
+        this.answers = new Answers(guard, metrics);
         metrics.gauge("tallyhouse.http.buffered.bytes", budget, MemoryBudget::usedBytes);
     }
 
@@ -108,51 +93,7 @@ public final class Dispatcher {
         return Response.error(refusal);
     }
 
-    Response run(Exchange exchange) {
-        Response response = answerInTurn(exchange);
-        timers.computeIfAbsent(
-                        new Outcome(
-                                exchange.route(), response.message().status().code()),
-                        this::timer)
-                .record(exchange.elapsedNanos(), TimeUnit.NANOSECONDS);
-        return response;
-    }
-
-    private Response answerInTurn(Exchange exchange) {
-        try {
-            Futures.await(exchange.pass().turn());
-            Response response = exchange.client().isEmpty()
-                    ? answer(exchange)
-                    : Admission.onBehalfOf(exchange.client().get().tenant().id(), () -> answer(exchange));
-            int replyBytes = response.message().content().readableBytes();
-            exchange.pass()
-                    .finish(
-                            Pass.Outcome.ofHttpStatus(
-                                    response.message().status().code()),
-                            replyBytes);
-            exchange.holdReply(replyBytes);
-            return response;
-        } catch (RequestException refusal) {
-            return Response.error(refusal);
-        }
-    }
-
-    private Response answer(Exchange exchange) {
-        try {
-            exchange.client().ifPresent(guard::confirm);
-            return exchange.route().handler().handle(exchange.request());
-        } catch (RequestException refusal) {
-            return Response.error(refusal);
-        } catch (RuntimeException | Error bug) {
-            LOG.error("{} failed", exchange.route(), bug);
-            return Response.error(Failure.UNKNOWN.because("the server failed; its log has the cause"));
-        }
-    }
-
-    private Timer timer(Outcome outcome) {
-        return Timer.builder("tallyhouse.http.requests")
-                .tags("route", outcome.route().toString(), "status", Integer.toString(outcome.status()))
-                .serviceLevelObjectives(LATENCY_BUCKETS)
-                .register(metrics);
+    Answers answers() {
+        return answers;
     }
 }

@@ -92,6 +92,10 @@ final class Exchange {
         }
     }
 
+    int bodyBytes() {
+        return bodyBytes;
+    }
+
     Pass pass() {
         return pass;
     }

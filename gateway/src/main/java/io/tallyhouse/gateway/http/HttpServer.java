@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway.http;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,11 +19,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** HTTP/1.1 on a few network threads, with a virtual thread for each request. */
+/** HTTP/1.1 on a few network threads. */
 public final class HttpServer implements AutoCloseable {
     /** Room for a filter with a long list of values. */
     private static final int MAX_URL_BYTES = 64 << 10;
@@ -34,15 +31,15 @@ public final class HttpServer implements AutoCloseable {
     private static final int CORES_PER_NETWORK_THREAD = 4;
     private static final long DRAIN_SECONDS = 2;
 
-    private final ExecutorService handlers = Executors.newThreadPerTaskExecutor(
-            Thread.ofVirtual().name("request").factory());
     private final EventLoopGroup network = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_NETWORK_THREAD, 1, 4),
             new DefaultThreadFactory("http", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final Answers answers;
     private final Channel listener;
 
     public HttpServer(InetSocketAddress address, Dispatcher dispatcher, Duration idle, int maxConnections) {
+        answers = dispatcher.answers();
         OpenConnections open = new OpenConnections(maxConnections);
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_URL_BYTES)
@@ -60,9 +57,7 @@ public final class HttpServer implements AutoCloseable {
                                 .addLast(
                                         new HttpServerCodec(limits),
                                         new Connection(
-                                                dispatcher,
-                                                handlers,
-                                                new Standing(channel, open, dispatcher.newSeat(), idle)));
+                                                dispatcher, new Standing(channel, open, dispatcher.newSeat(), idle)));
                     }
                 })
                 .bind(address)
@@ -79,14 +74,10 @@ public final class HttpServer implements AutoCloseable {
         return (InetSocketAddress) listener.localAddress();
     }
 
-    /** Gives the requests in progress a moment to finish, so that a planned stop leaves few outcomes unknown. */
     @Override
     public void close() {
         listener.close().awaitUninterruptibly();
-        handlers.shutdown();
-        if (!Uninterruptibles.awaitTerminationUninterruptibly(handlers, DRAIN_SECONDS, TimeUnit.SECONDS)) {
-            handlers.shutdownNow();
-        }
+        answers.drain();
         stopNetwork();
     }
 

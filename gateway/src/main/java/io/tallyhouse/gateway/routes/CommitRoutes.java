@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.NodeView;
+import io.tallyhouse.gateway.http.Handler;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
@@ -21,17 +22,34 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The main job. The body's UUID leads straight to the table's shard, which checks the name, and the layout comes from
  * a cache: a commit that lands reads nothing from the catalog first.
  */
-public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receipts) implements RouteSet {
+public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receipts)
+        implements RouteSet, Handler.WithShortcut {
     private static final int MAX_LAYOUT_CHANGES = 8;
+    private static final CompletableFuture<Optional<CommitResult>> NOT_TRIED =
+            CompletableFuture.completedFuture(Optional.empty());
+
+    private record Posted(TableRef table, Fields body, List<RequestKey> keys) {
+        static Posted of(Request request) {
+            Fields body = new Fields(request.json());
+            TableName name = request.tableName();
+            TableId id = request.tenant()
+                    .tableWithUuid(body.text("table-uuid"))
+                    .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("no table has this name and table-uuid"));
+            Optional<RequestKey> key = request.requestKey(() -> CommitFingerprint.of(body));
+            return new Posted(new TableRef(id, name), body, key.map(List::of).orElse(List.of()));
+        }
+    }
 
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(POST, Routes.TABLE + "/commits", this::commit);
+        routes.tenant(POST, Routes.TABLE + "/commits", this);
     }
 
     static Response landed(CommitResult result) {
@@ -46,21 +64,33 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
         return commits.firstAnswer(table, keys).orElseThrow(() -> refusal);
     }
 
-    private Response commit(Request request) {
-        Fields body = new Fields(request.json());
-        TableName name = request.tableName();
-        TableId id = request.tenant()
-                .tableWithUuid(body.text("table-uuid"))
-                .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("no table has this name and table-uuid"));
-        List<RequestKey> keys =
-                request.requestKey(() -> CommitFingerprint.of(body)).stream().toList();
+    @Override
+    public Response handle(Request request) {
+        Posted posted = Posted.of(request);
         Response response;
         try {
-            response = landed(land(new TableRef(id, name), body, keys));
+            response = landed(land(posted.table(), posted.body(), posted.keys()));
         } catch (RequestException refusal) {
             response = Response.error(refusal);
         }
-        return node.namingLeader(id, response);
+        return node.namingLeader(posted.table().id(), response);
+    }
+
+    /** Whatever might be refused takes the long way, which knows when a refusal is final. */
+    @Override
+    public CompletableFuture<Optional<Response>> tryShortcut(Request request) {
+        Posted posted = Posted.of(request);
+        TableId id = posted.table().id();
+        CompletableFuture<Optional<CommitResult>> result;
+        try {
+            result = tables().cachedLayout(id)
+                    .map(layout -> CommitJson.read(posted.body(), id, layout, posted.keys(), receipts))
+                    .map(commit -> backend.catalog().commits().tryCommit(posted.table(), commit))
+                    .orElse(NOT_TRIED);
+        } catch (RequestException doubtful) {
+            result = NOT_TRIED;
+        }
+        return result.thenApply(landed -> landed.map(found -> node.namingLeader(id, landed(found))));
     }
 
     /** The shard refuses files that were read with an old schema, so a stale layout costs only another attempt. */

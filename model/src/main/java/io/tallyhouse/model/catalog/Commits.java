@@ -4,6 +4,7 @@ import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Changes to one table, from any node. A call that returns is durable. One that fails with {@code UNKNOWN} may have
@@ -15,6 +16,12 @@ public interface Commits {
      * wins over every refusal.
      */
     CommitResult commit(TableRef table, Commit commit);
+
+    /**
+     * As {@link #commit} for a small commit whose files are all known uploads, without blocking. Empty means that
+     * nothing was changed, and that only {@link #commit} can land it or say why not.
+     */
+    CompletableFuture<Optional<CommitResult>> tryCommit(TableRef table, Commit commit);
 
     /** The first answer to a request with one of these keys. Ask before refusing a request for any other reason. */
     Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys);

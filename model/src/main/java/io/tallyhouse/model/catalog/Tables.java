@@ -29,6 +29,9 @@ public interface Tables {
     /** The parsed schema and specs of a definition at least as new as {@code minVersion}, from a cache if it can. */
     TableLayout layout(TableId table, long minVersion);
 
+    /** Whichever layout this node has at hand, without blocking. */
+    Optional<TableLayout> cachedLayout(TableId table);
+
     /** Retained snapshots above {@code afterId}, oldest first. A page is empty only when there are no more. */
     List<Snapshot> snapshots(TableRef table, long afterId, int limit);
 

@@ -1,0 +1,186 @@
+package io.tallyhouse.gateway.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.handler.codec.http.HttpMethod;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the handlers of admitted requests: by a handler's shortcut if it has one, or else on a virtual thread. */
+final class Answers {
+    private static final Logger LOG = LoggerFactory.getLogger(Answers.class);
+    /** Parsing this much holds a network thread's other connections for a fraction of a millisecond. */
+    private static final int MAX_SHORTCUT_BYTES = 16 << 10;
+
+    private static final Duration DRAIN = Duration.ofSeconds(2);
+    private static final Duration DRAIN_POLL = Duration.ofMillis(5);
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private record Outcome(HttpMethod method, String template, int status) {}
+
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("request").factory());
+    private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
+    private final AtomicInteger unanswered = new AtomicInteger();
+    private final Guard guard;
+    private final MeterRegistry metrics;
+    private volatile boolean stopping;
+
+    Answers(Guard guard, MeterRegistry metrics) {
+        this.guard = guard;
+        this.metrics = metrics;
+    }
+
+    /** Call it on {@code network}. It calls {@code reply} once, on any thread, but never from within this call. */
+    void start(Exchange exchange, Executor network, Consumer<Response> reply) {
+        unanswered.incrementAndGet();
+        Consumer<Response> done = response -> {
+            record(exchange, response);
+            reply.accept(response);
+            unanswered.decrementAndGet();
+        };
+        if (exchange.route().handler() instanceof Handler.WithShortcut handler && mayTakeShortcut(exchange)) {
+            var _ = guarded(() -> onBehalf(exchange, () -> handler.tryShortcut(exchange.request())))
+                    .whenCompleteAsync(
+                            (response, problem) -> {
+                                if (problem != null) {
+                                    done.accept(finish(exchange, failure(exchange, problem)));
+                                } else if (response.isPresent()) {
+                                    done.accept(finish(exchange, response.get()));
+                                } else {
+                                    onThread(exchange, network, done);
+                                }
+                            },
+                            network);
+        } else {
+            onThread(exchange, network, done);
+        }
+    }
+
+    /** Gives the requests in progress a moment to finish, so that a planned stop leaves few outcomes unknown. */
+    void drain() {
+        stopping = true;
+        long startNanos = System.nanoTime();
+        while (unanswered.get() > 0 && System.nanoTime() - startNanos < DRAIN.toNanos()) {
+            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
+        }
+        threads.shutdownNow();
+    }
+
+    private boolean mayTakeShortcut(Exchange exchange) {
+        return !stopping
+                && exchange.bodyBytes() <= MAX_SHORTCUT_BYTES
+                && exchange.pass().turn().state() == CompletableFuture.State.SUCCESS
+                && exchange.client().filter(guard::isConfirmed).isPresent();
+    }
+
+    private void onThread(Exchange exchange, Executor network, Consumer<Response> done) {
+        try {
+            threads.execute(() -> done.accept(answerInTurn(exchange)));
+        } catch (RejectedExecutionException stopped) {
+            network.execute(() -> done.accept(Response.error(stopping())));
+        }
+    }
+
+    private Response answerInTurn(Exchange exchange) {
+        try {
+            Futures.await(exchange.pass().turn());
+        } catch (RequestException refusal) {
+            return Response.error(refusal);
+        }
+        return finish(exchange, stopping ? Response.error(stopping()) : onBehalf(exchange, () -> answer(exchange)));
+    }
+
+    private Response answer(Exchange exchange) {
+        try {
+            exchange.client().ifPresent(guard::confirm);
+            return exchange.route().handler().handle(exchange.request());
+        } catch (RuntimeException | Error problem) {
+            return failure(exchange, problem);
+        }
+    }
+
+    private static <T> T onBehalf(Exchange exchange, Supplier<T> work) {
+        return exchange.client().isEmpty()
+                ? work.get()
+                : Admission.onBehalfOf(exchange.client().get().tenant().id(), work);
+    }
+
+    private static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException | Error problem) {
+            return CompletableFuture.failedFuture(problem);
+        }
+    }
+
+    private static Response failure(Exchange exchange, Throwable problem) {
+        if ((problem instanceof CompletionException ? problem.getCause() : problem)
+                instanceof RequestException refusal) {
+            return Response.error(refusal);
+        }
+        LOG.error("{} failed", exchange.route(), problem);
+        return Response.error(Failure.UNKNOWN.because("the server failed; its log has the cause"));
+    }
+
+    /** Ends the request's turn. */
+    private static Response finish(Exchange exchange, Response response) {
+        int replyBytes = response.message().content().readableBytes();
+        exchange.pass()
+                .finish(Pass.Outcome.ofHttpStatus(response.message().status().code()), replyBytes);
+        try {
+            exchange.holdReply(replyBytes);
+            return response;
+        } catch (RequestException refusal) {
+            return Response.error(refusal);
+        }
+    }
+
+    private static RequestException stopping() {
+        return Failure.UNAVAILABLE.because("this node is stopping");
+    }
+
+    private void record(Exchange exchange, Response response) {
+        timers.computeIfAbsent(
+                        new Outcome(
+                                exchange.route().method(),
+                                exchange.route().template(),
+                                response.message().status().code()),
+                        this::timer)
+                .record(exchange.elapsedNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private Timer timer(Outcome outcome) {
+        return Timer.builder("tallyhouse.http.requests")
+                .tags(
+                        "route",
+                        outcome.method() + " " + outcome.template(),
+                        "status",
+                        Integer.toString(outcome.status()))
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(metrics);
+    }
+}
