@@ -639,6 +639,10 @@ paths:
       tags: [pins]
       summary: List the pinned snapshot's files
       parameters:
+        - name: filter-schema-id
+          in: query
+          description: The schema that the filter was written for. It is ignored if a column that it names has changed
+          schema: {type: integer}
         - $ref: '#/components/parameters/filter'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
@@ -1191,6 +1195,7 @@ components:
       additionalProperties: false
       properties:
         lease-seconds: {type: integer, description: 'By default 600'}
+        with-layout: {type: boolean, description: 'Also give the schema, spec, location and properties'}
     PinRequest:
       type: object
       additionalProperties: false
@@ -1199,6 +1204,8 @@ components:
         snapshot-id: {type: integer}
         timestamp-ms: {type: integer}
         tag: {type: string}
+        reserve: {type: boolean, description: 'Refuse any replace of the head''s files until the pin ends'}
+        with-layout: {type: boolean, description: 'Also give the schema, spec, location and properties'}
     Pin:
       type: object
       description: Its credentials only read, and last ten minutes longer than its lease.
@@ -1209,6 +1216,11 @@ components:
         table-uuid: {type: string}
         snapshot-id: {type: integer}
         expires-at-ms: {type: integer}
+        max-lease-seconds: {type: integer}
+        schema: {type: object, description: 'The table''s when its head was pinned, or else the snapshot''s own'}
+        partition-spec: {type: object}
+        location: {type: string}
+        properties: {type: object, additionalProperties: {type: string}}
         storage-credentials: {type: array, items: {$ref: '#/components/schemas/Credential'}}
     NewTenant:
       type: object

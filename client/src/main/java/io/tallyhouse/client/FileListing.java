@@ -33,7 +33,7 @@ public final class FileListing implements Iterable<ListedFile> {
     private final Schema schema;
     private final Map<Integer, PartitionSpec> specs = new HashMap<>();
 
-    FileListing(Rest rest, Route route, Expression filter) {
+    public FileListing(Rest rest, Route route, Expression filter) {
         boolean all = filter.op() == Expression.Operation.TRUE;
         pages = rest.pages(all ? route : route.with("filter", json(rest, route, filter)));
         JsonNode first = pages.iterator().next();

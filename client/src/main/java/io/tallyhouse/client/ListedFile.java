@@ -9,7 +9,7 @@ import org.apache.iceberg.types.Comparators;
 /** A data or delete file of a snapshot. Its sequence number says which deletes reach which rows. */
 public record ListedFile(ContentFile<?> file, PartitionSpec spec, long dataSequenceNumber) {
     /** Whether this delete file may delete rows of a data file, by Iceberg's rules. */
-    boolean deletesFrom(ListedFile data) {
+    public boolean deletesFrom(ListedFile data) {
         return switch (file.content()) {
             case POSITION_DELETES -> {
                 String path = data.file.location();

@@ -105,15 +105,20 @@ public final class Tenant {
         rest.send("DELETE", route(table), null, Resend.WITH_KEY);
     }
 
-    Route prefix() {
+    /** For calls that this client does not make. */
+    public Rest rest() {
+        return rest;
+    }
+
+    public Route prefix() {
         return Route.ROOT.to("v1", name);
     }
 
-    Route route(TableIdentifier table) {
+    public Route route(TableIdentifier table) {
         return route(table.namespace()).to("tables", table.name());
     }
 
-    private Route route(Namespace namespace) {
+    public Route route(Namespace namespace) {
         return prefix().to("namespaces", joined(namespace));
     }
 

@@ -40,6 +40,11 @@ public final class PinnedHead implements AutoCloseable {
         return pin.getSnapshot();
     }
 
+    /** As of when the pin was taken, a running write had reserved the files added up to this snapshot. */
+    public long reservedThrough() {
+        return pin.getReservedThrough();
+    }
+
     public Duration lease() {
         return lease;
     }

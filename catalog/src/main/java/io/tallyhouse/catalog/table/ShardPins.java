@@ -20,10 +20,14 @@ import java.util.OptionalLong;
 record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration) implements Pins {
     @Override
     public Pin pin(TableRef table, OptionalLong snapshotId, Duration lease) {
-        TableCommand.TakePin.Builder take =
-                TableCommand.TakePin.newBuilder().setLeaseMs(leaseMs(lease)).setLifeMs(longestLife.toMillis());
+        TableCommand.TakePin.Builder take = TableCommand.TakePin.newBuilder();
         snapshotId.ifPresent(take::setSnapshotId);
-        return shards.execute(command(target(table)).setTakePin(take)).getPin();
+        return take(table, take, lease);
+    }
+
+    @Override
+    public Pin reserve(TableRef table, Duration lease) {
+        return take(table, TableCommand.TakePin.newBuilder().setReserve(true), lease);
     }
 
     @Override
@@ -56,6 +60,11 @@ record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration
         return already.hasDescription()
                 ? already.getDescription()
                 : shards.execute(command(target(table)).setHold(hold)).getDescription();
+    }
+
+    private Pin take(TableRef table, TableCommand.TakePin.Builder take, Duration lease) {
+        take.setLeaseMs(leaseMs(lease)).setLifeMs(longestLife.toMillis());
+        return shards.execute(command(target(table)).setTakePin(take)).getPin();
     }
 
     private long leaseMs(Duration lease) {

@@ -115,7 +115,7 @@ public final class Storage {
         }
     }
 
-    private byte[] read(String location, long offset, int length) {
+    public byte[] read(String location, long offset, int length) {
         Map<String, String> range = Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1));
         return send("GET", location, range, BodyPublishers.noBody(), length).body();
     }

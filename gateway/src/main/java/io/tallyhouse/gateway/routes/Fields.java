@@ -49,6 +49,10 @@ record Fields(JsonNode object) {
         return has(name) ? Optional.of(text(name)) : Optional.empty();
     }
 
+    boolean flag(String name) {
+        return has(name) && require(name, JsonNode::isBoolean, "true or false").booleanValue();
+    }
+
     /** A whole number, zero or above. */
     long count(String name) {
         return require(name, Fields::isCount, "a whole number, zero or above").longValue();

@@ -3,6 +3,7 @@ package io.tallyhouse.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Ints;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
@@ -36,6 +37,7 @@ public record FileListing(Tables tables, Paging paging) {
         }
         String scope = Paging.scope(request, listing);
         FileScan.Builder scan = FileScan.newBuilder().setFilterJson(filter).setLimit(Paging.pageSize(request));
+        request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
         paging.position(request, scope)
                 .map(bytes -> TablePosition.decode(bytes).within(table))
                 .ifPresentOrElse(

@@ -4,6 +4,8 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.gateway.Backend;
@@ -16,12 +18,16 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
 
 /** Pins. A pin's id holds its table's UUID, so that it outlives a rename or drop. */
 public record PinRoutes(Backend backend, FileListing files, Duration longestLife) implements RouteSet {
@@ -31,6 +37,9 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
     private static final Duration DEFAULT_LEASE = Duration.ofMinutes(10);
     private static final String PIN = Routes.PREFIX + "/pins/{pin-id}";
     private static final String LEASE = "lease-seconds";
+
+    private static final String RESERVE = "reserve";
+    private static final String WITH_LAYOUT = "with-layout";
 
     private record PinId(TableId table, long number) {
         /** Another tenant's pin is refused by its form alone, like one that could never exist. */
@@ -60,18 +69,24 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
 
     private Response take(Request request) {
         Fields body = new Fields(request.json());
-        SnapshotChoice choice = SnapshotChoice.inBody(body, LEASE);
+        SnapshotChoice choice = SnapshotChoice.inBody(body, LEASE, RESERVE, WITH_LAYOUT);
         Duration lease = lease(body);
-        return backend.onTable(
-                request,
-                table -> described(
-                        table.id(),
-                        pins().pin(table, choice.resolve(backend.catalog().tables(), table), lease)));
+        boolean reserve = body.flag(RESERVE);
+        boolean withLayout = body.flag(WITH_LAYOUT);
+        if (reserve && !choice.isHead()) {
+            throw Failure.INVALID.because("only a pin of the head can reserve its files");
+        }
+        return backend.onTable(request, table -> {
+            OptionalLong snapshotId = choice.resolve(backend.catalog().tables(), table);
+            Pin pin = reserve ? pins().reserve(table, lease) : pins().pin(table, snapshotId, lease);
+            return described(table.id(), pin, withLayout);
+        });
     }
 
     private Response renew(Request request) {
         PinId id = PinId.inPath(request);
-        return described(id.table(), pins().renew(id.table(), id.number(), lease(new Fields(request.json()))));
+        Fields body = new Fields(request.json());
+        return described(id.table(), pins().renew(id.table(), id.number(), lease(body)), body.flag(WITH_LAYOUT));
     }
 
     private Response release(Request request) {
@@ -86,19 +101,32 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
         return files.page(request, "pins/" + id, TableRef.byId(id.table()), () -> OptionalLong.of(snapshotId));
     }
 
-    private Response described(TableId table, Pin pin) {
+    private Response described(TableId table, Pin pin, boolean withLayout) {
         Instant credentialsEnd = Instant.ofEpochMilli(pin.getExpiresAtMs()).plus(CREDENTIAL_MARGIN);
-        return Response.json(Json.object()
+        return Response.json((withLayout ? layout(table, pin) : Json.object())
                         .put("pin-id", new PinId(table, pin.getNumber()).toString())
                         .put("table-uuid", table.toString())
                         .put("snapshot-id", pin.getSnapshot().getId())
                         .put("expires-at-ms", pin.getExpiresAtMs())
+                        .put("max-lease-seconds", longestLife.toSeconds())
                         .set(
                                 "storage-credentials",
                                 backend.storage()
                                         .readOnly(table, credentialsEnd)
                                         .storageCredentials()))
                 .header("Cache-Control", "no-store");
+    }
+
+    /** What it takes to read the snapshot, or to write after it, without the day-long hold of a load. */
+    private ObjectNode layout(TableId table, Pin pin) {
+        Tables tables = backend.catalog().tables();
+        TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
+        ObjectNode layout = Json.object().put("location", table.location());
+        layout.putRawValue(
+                "schema", new RawValue(SchemaParser.toJson(TableRoutes.schema(tables, table, pin.getSchemaId(), now))));
+        layout.putRawValue("partition-spec", new RawValue(PartitionSpecParser.toJson(now.defaultSpec())));
+        now.definition().getPropertiesMap().forEach(layout.putObject("properties")::put);
+        return layout;
     }
 
     private Duration lease(Fields body) {

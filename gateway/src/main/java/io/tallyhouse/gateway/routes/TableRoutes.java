@@ -35,7 +35,7 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
     private Response head(TableRef table) {
         Head head = tables().head(table);
         TableLayout layout = tables().layout(table.id(), head.getDefinitionVersion());
-        Schema schema = schemaOf(table.id(), head, layout);
+        Schema schema = schema(tables(), table.id(), head.getSchemaId(), layout);
         Response response = Response.streamed(json -> {
             json.writeStartObject();
             json.writeStringField("table-uuid", table.id().toString());
@@ -55,7 +55,8 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
     private Response statistics(TableRef table) {
         TableStatistics statistics = tables().statistics(table);
         Head head = statistics.getHead();
-        Schema schema = schemaOf(table.id(), head, tables().layout(table.id(), head.getDefinitionVersion()));
+        Schema schema = schema(
+                tables(), table.id(), head.getSchemaId(), tables().layout(table.id(), head.getDefinitionVersion()));
         return Response.streamed(json -> {
             json.writeStartObject();
             writeTotals(head, json);
@@ -70,12 +71,12 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
         });
     }
 
-    /** The layout may already be newer than the head that was read. */
-    private Schema schemaOf(TableId table, Head head, TableLayout layout) {
-        if (layout.definition().getCurrentSchemaId() == head.getSchemaId()) {
+    /** The layout may already be newer than the schema that is wanted. */
+    static Schema schema(Tables tables, TableId table, int schemaId, TableLayout layout) {
+        if (layout.definition().getCurrentSchemaId() == schemaId) {
             return layout.schema();
         }
-        List<DefinitionPart> parts = tables().parts(table, DefinitionPart.Kind.SCHEMA, List.of(head.getSchemaId()));
+        List<DefinitionPart> parts = tables.parts(table, DefinitionPart.Kind.SCHEMA, List.of(schemaId));
         return SchemaParser.fromJson(parts.getFirst().getJson());
     }
 

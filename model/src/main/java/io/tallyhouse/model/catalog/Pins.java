@@ -9,6 +9,9 @@ public interface Pins {
     /** Pins a retained or tagged snapshot, by default the head. A lease above the longest life of a pin is {@code INVALID}. */
     Pin pin(TableRef table, OptionalLong snapshotId, Duration lease);
 
+    /** Pins the head for a writer that will rewrite some of its files. Until the pin ends, no replace removes any. */
+    Pin reserve(TableRef table, Duration lease);
+
     /** Extends the lease from now, but never past the longest life of a pin. */
     Pin renew(TableId table, long number, Duration lease);
 

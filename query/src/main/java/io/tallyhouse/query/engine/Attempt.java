@@ -13,7 +13,8 @@ public interface Attempt {
 
     /**
      * As {@link #save}, just before the statement changes anything. Once it has returned, the query can no longer be
-     * cancelled, and is attempted until it has an outcome.
+     * cancelled, and is attempted until it has an outcome. A later {@link #save} means that the change was refused, and
+     * that the statement is starting over.
      */
     void saveBeforeCommit(ByteString checkpoint);
 

@@ -78,6 +78,11 @@ final class Job implements AutoCloseable {
                 == layout.definition().getVersion();
     }
 
+    /** Whether a running write may yet rewrite the file. The catalog would refuse to replace it. */
+    boolean isReserved(FileEntry file) {
+        return file.getAddedSnapshot() <= pin.reservedThrough();
+    }
+
     /** Another job on the same table, at its present head. */
     Job atHead() {
         return new Job(context, table, layout);
@@ -135,7 +140,7 @@ final class Job implements AutoCloseable {
     List<FileEntry> rewritable(List<FileEntry> data, List<FileEntry> deletes) {
         List<FileEntry> unreadable = deletes.stream().filter(this::isUnreadable).toList();
         return data.stream()
-                .filter(file -> !isUnreadable(file))
+                .filter(file -> !isUnreadable(file) && !isReserved(file))
                 .filter(file -> unreadable.stream().noneMatch(delete -> PartitionFiles.applies(delete, file)))
                 .toList();
     }

@@ -47,7 +47,7 @@ final class PartitionCompaction {
         PartitionFiles files = lister.list(job, id);
         MergePlan plan = new MergePlan(files, job.rewritable(files.data(), files.deletes()), tiers);
         if (plan.merges(true).isEmpty() && !isTidyingDue(job, files, true)) {
-            return Outcome.SETTLED;
+            return files.data().stream().anyMatch(job::isReserved) ? Outcome.UNSETTLED : Outcome.SETTLED;
         }
         boolean quiet = isQuiet(files);
         List<List<FileEntry>> merges = plan.merges(quiet);
@@ -91,6 +91,9 @@ final class PartitionCompaction {
     }
 
     private static Outcome tidyDeletes(Job job, PartitionFiles files, boolean quiet) {
+        if (Streams.concat(files.data().stream(), files.deletes().stream()).anyMatch(job::isReserved)) {
+            return Outcome.UNSETTLED;
+        }
         Outcome outcome = quiet ? Outcome.SETTLED : Outcome.UNSETTLED;
         if (!files.whole() || files.deletes().isEmpty()) {
             return outcome;

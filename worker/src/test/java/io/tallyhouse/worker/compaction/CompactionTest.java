@@ -55,6 +55,34 @@ class CompactionTest {
     }
 
     @Test
+    void yieldsToAWriteThatReservesItsInputsMidwayAndMergesThemAfterwards() {
+        List<FileEntry> reserved = table.appendEach(0, 70);
+        AtomicLong pin = new AtomicLong();
+        worker.calls.once(
+                "before commit",
+                () -> pin.set(warehouse
+                        .catalog
+                        .pins()
+                        .reserve(table.ref, Duration.ofDays(1))
+                        .getNumber()));
+        warehouse.maintain();
+        table.appendEach(70, 140);
+        warehouse.advance(QUIET);
+        warehouse.maintain();
+
+        assertThat(worker.counted("compaction.commits", "outcome", "refused")).isPositive();
+        assertThat(table.livePaths())
+                .hasSize(71)
+                .containsAll(reserved.stream().map(FileEntry::getPath).toList());
+
+        warehouse.catalog.pins().release(table.id, pin.get());
+        warehouse.advance(QUIET);
+        warehouse.maintain();
+        assertThat(table.livePaths()).hasSizeLessThan(3);
+        assertThat(table.ids()).isEqualTo(range(0, 140));
+    }
+
+    @Test
     void keepsARefusedOutputThatTheTenantHasCommitted() {
         List<FileEntry> inputs = table.appendEach(0, 16);
         worker.calls.once("before commit", () -> {

@@ -71,6 +71,9 @@ final class FileConflicts {
 
     FileEntry checkRemoval(String path) {
         FileEntry file = requireLive(path, "remove");
+        if (isReplace() && file.getAddedSnapshot() <= Leases.reservedThrough(table)) {
+            throw Failure.CONFLICT.because("cannot replace '%s': a running write has reserved it".formatted(path));
+        }
         if (file.getKind() == FileKind.DATA) {
             noteRewritten(file);
         }

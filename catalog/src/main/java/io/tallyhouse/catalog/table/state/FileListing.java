@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
@@ -12,6 +13,7 @@ import io.tallyhouse.model.catalog.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a snapshot's files a page at a time. A page token is the snapshot id and the next entry key. */
@@ -34,7 +36,7 @@ final class FileListing {
         if (scan.hasPartition()) {
             choices.add(new OnePartition(scan.getPartition()));
         }
-        if (!scan.getFilterJson().isEmpty()) {
+        if (!scan.getFilterJson().isEmpty() && keepsItsMeaning(table, scan)) {
             choices.add(new RowFilter(layout(table), scan.getFilterJson()));
         }
         try (EntryCursor cursor =
@@ -102,6 +104,20 @@ final class FileListing {
             throw Failure.INVALID.because("the page token is not from this listing");
         }
         return Key.longAt(token, 0);
+    }
+
+    /** After a rename, a name in the filter may be another column's. */
+    private boolean keepsItsMeaning(TableView table, FileScan scan) {
+        if (!scan.hasFilterSchemaId()
+                || scan.getFilterSchemaId() == table.head().getSchemaId()) {
+            return true;
+        }
+        DefinitionPart then = DefinitionVersions.findPart(table, DefinitionPart.Kind.SCHEMA, scan.getFilterSchemaId());
+        return then != null
+                && RowFilter.meansTheSame(
+                        scan.getFilterJson(),
+                        SchemaParser.fromJson(then.getJson()),
+                        layout(table).schema());
     }
 
     private TableLayout layout(TableView table) {

@@ -14,6 +14,9 @@ final class Leases {
     /** A hold is extended once in this fraction of its length: hourly, by default. */
     private static final int HOLD_EXTENSIONS = 25;
 
+    /** They are kept in the table's own row, which every commit writes. */
+    private static final int MAX_RESERVATIONS = 64;
+
     private Leases() {}
 
     static Pin take(TableEdit table, TableCommand.TakePin request) {
@@ -22,8 +25,25 @@ final class Leases {
                 request.hasSnapshotId() ? request.getSnapshotId() : table.head().getSnapshotId();
         History.require(table, snapshotId, false);
         long number = table.row.getLastPinNumber() + 1;
+        if (request.getReserve()) {
+            if (table.row.getReservationsCount() >= MAX_RESERVATIONS) {
+                throw Failure.UNAVAILABLE.because("%d pins already reserve the table".formatted(MAX_RESERVATIONS));
+            }
+            table.row.putReservations(number, snapshotId);
+        }
         table.row.setLastPinNumber(number);
-        return describe(table, number, start(table, number, snapshotId, request.getLeaseMs(), request.getLifeMs()));
+        PinRow.Builder pin = PinRow.newBuilder()
+                .setSnapshotId(snapshotId)
+                .setSchemaId(
+                        request.hasSnapshotId() && snapshotId > 0
+                                ? History.snapshot(table, snapshotId).getSchemaId()
+                                : table.head().getSchemaId());
+        return describe(table, number, start(table, number, pin, request.getLeaseMs(), request.getLifeMs()));
+    }
+
+    /** No replace may remove a file that was added up to this snapshot. */
+    static long reservedThrough(TableView table) {
+        return table.row.getReservationsMap().values().stream().reduce(0L, Math::max);
     }
 
     static Pin renew(TableEdit table, TableCommand.RenewPin request) {
@@ -39,6 +59,7 @@ final class Leases {
         PinRow pin = stored(table, number);
         if (pin != null) {
             table.delete(key(table, number));
+            table.row.removeReservations(number);
             Timers.cancel(table, pin.getLeaseEndMs(), Timers.Action.END_PIN, subject(number));
             HeldSnapshots.adjust(table, pin.getSnapshotId(), -1, 0);
         }
@@ -72,7 +93,8 @@ final class Leases {
         long leaseMs = withMargin(table.policy.getHoldMs(), 2);
         PinRow hold = stored(table, holdNumber(snapshotId));
         if (hold == null) {
-            start(table, holdNumber(snapshotId), snapshotId, leaseMs, Long.MAX_VALUE - table.now.logTimeMs());
+            PinRow.Builder pin = PinRow.newBuilder().setSnapshotId(snapshotId);
+            start(table, holdNumber(snapshotId), pin, leaseMs, Long.MAX_VALUE - table.now.logTimeMs());
         } else {
             extend(table, holdNumber(snapshotId), hold, leaseMs);
         }
@@ -92,13 +114,10 @@ final class Leases {
         return ~snapshotId;
     }
 
-    private static PinRow start(TableEdit table, long number, long snapshotId, long leaseMs, long lifeMs) {
-        HeldSnapshots.adjust(table, snapshotId, 1, 0);
-        PinRow pin = PinRow.newBuilder()
-                .setSnapshotId(snapshotId)
-                .setLifeEndMs(table.now.logTimeMs() + lifeMs)
-                .build();
-        return extend(table, number, pin, leaseMs);
+    private static PinRow start(TableEdit table, long number, PinRow.Builder pin, long leaseMs, long lifeMs) {
+        HeldSnapshots.adjust(table, pin.getSnapshotId(), 1, 0);
+        return extend(
+                table, number, pin.setLifeEndMs(table.now.logTimeMs() + lifeMs).build(), leaseMs);
     }
 
     private static PinRow extend(TableEdit table, long number, PinRow pin, long leaseMs) {
@@ -131,6 +150,8 @@ final class Leases {
                 .setNumber(number)
                 .setSnapshot(History.snapshot(table, pin.getSnapshotId()))
                 .setExpiresAtMs(pin.getLeaseEndWallMs())
+                .setSchemaId(pin.getSchemaId())
+                .setReservedThrough(reservedThrough(table))
                 .build();
     }
 

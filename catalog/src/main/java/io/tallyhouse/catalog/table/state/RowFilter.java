@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
@@ -33,10 +35,25 @@ final class RowFilter implements FileChoice {
 
     RowFilter(TableLayout layout, String filterJson) {
         this.layout = layout;
+        this.filter = checked(() -> Expressions.rewriteNot(ExpressionParser.fromJson(filterJson, layout.schema())));
+        this.bounds = checked(() -> new InclusiveMetricsEvaluator(layout.schema(), filter, true));
+        this.fieldIds = references(filter, layout.schema());
+    }
+
+    /** Whether each column that a filter names has the same name and type in both schemas. */
+    static boolean meansTheSame(String filterJson, Schema then, Schema now) {
+        return references(checked(() -> ExpressionParser.fromJson(filterJson, then)), then).stream()
+                .allMatch(id -> then.findColumnName(id).equals(now.findColumnName(id))
+                        && then.findType(id).equals(now.findType(id)));
+    }
+
+    private static Set<Integer> references(Expression filter, Schema schema) {
+        return checked(() -> Binder.boundReferences(schema.asStruct(), List.of(filter), true));
+    }
+
+    private static <T> T checked(Supplier<T> reading) {
         try {
-            this.filter = Expressions.rewriteNot(ExpressionParser.fromJson(filterJson, layout.schema()));
-            this.bounds = new InclusiveMetricsEvaluator(layout.schema(), filter, true);
-            this.fieldIds = Binder.boundReferences(layout.schema().asStruct(), List.of(filter), true);
+            return reading.get();
         } catch (RuntimeException problem) {
             // Iceberg reports bad expressions with half a dozen exception types.
             throw Failure.INVALID.because("the filter is not valid: " + problem.getMessage(), problem);
