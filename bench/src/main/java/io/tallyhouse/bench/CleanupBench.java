@@ -55,6 +55,12 @@ final class CleanupBench extends Benchmark {
             description = "About how many objects to collect (default: ${DEFAULT-VALUE}).")
     int objects = 30 * PEAK_RATE;
 
+    @Option(
+            names = "--dropped-tables",
+            paramLabel = "N",
+            description = "How many tables hold those objects (default: ${DEFAULT-VALUE}).")
+    int droppedTables = BACKLOG_TABLES;
+
     /** @param slowdown other tables' p99 meanwhile, over their p99 in the quiet time before it */
     record Phase(
             String name,
@@ -98,7 +104,12 @@ final class CleanupBench extends Benchmark {
         }
     }
 
-    record CleanupReport(@JsonUnwrapped WriterReport writers, Verdict check, Phase expiry, Phase collection)
+    record CleanupReport(
+            @JsonUnwrapped WriterReport writers,
+            Verdict check,
+            Phase expiry,
+            Phase collection,
+            ObjectBacklog.Drops drops)
             implements Report {
         @Override
         public boolean passed() {
@@ -110,13 +121,15 @@ final class CleanupBench extends Benchmark {
             writers.print(out);
             expiry.print(out);
             collection.print(out);
+            WriterReport.line(out, "drop", drops);
             WriterReport.line(out, "check", check);
         }
     }
 
     @Override
     Workload workload() {
-        Preconditions.checkArgument(snapshots > 0 && objects > 0, "both backlogs must have a size");
+        Preconditions.checkArgument(
+                snapshots > 0 && objects > 0 && droppedTables > 0, "both backlogs must have a size");
         int rate = load.rateOr(PEAK_RATE / 5);
         int tables = load.tablesOr(rate);
         return new Workload(
@@ -144,9 +157,9 @@ final class CleanupBench extends Benchmark {
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        Backlog expiring = SnapshotBacklog.build(target, filling(snapshots, 0));
-        Backlog garbage =
-                ObjectBacklog.build(target, filling(Math.ceilDiv(objects, FILES_PER_COMMIT), FILES_PER_COMMIT));
+        Backlog expiring = SnapshotBacklog.build(target, filling(BACKLOG_TABLES, snapshots, 0));
+        ObjectBacklog garbage = ObjectBacklog.build(
+                target, filling(droppedTables, Math.ceilDiv(objects, FILES_PER_COMMIT), FILES_PER_COMMIT));
         // The other tables make no garbage of their own, which would count as progress.
         Map<String, String> properties =
                 Map.of("compaction.enabled", "false", "history.expire.max-snapshots-to-keep", "1000000000");
@@ -166,11 +179,24 @@ final class CleanupBench extends Benchmark {
         List<Phase> phases = Futures.await(clearings).stream()
                 .map(clearing -> Phase.of(clearing, run.writers().commitTimes(), quietNanos))
                 .toList();
-        return new CleanupReport(writers, run.check(0), phases.getFirst(), phases.getLast());
+        return new CleanupReport(writers, run.check(0), phases.getFirst(), phases.getLast(), garbage.drops());
     }
 
-    private Workload filling(int commits, int filesPerCommit) {
+    private Workload filling(int tables, int commits, int filesPerCommit) {
         return new Workload(
-                commits, 1, 0, BACKLOG_TENANTS, BACKLOG_TABLES, 0, 2, 2, filesPerCommit, 0, 1, 0, 86_400, load.seed);
+                commits,
+                1,
+                0,
+                Math.min(BACKLOG_TENANTS, tables),
+                tables,
+                0,
+                2,
+                2,
+                filesPerCommit,
+                0,
+                1,
+                0,
+                86_400,
+                load.seed);
     }
 }

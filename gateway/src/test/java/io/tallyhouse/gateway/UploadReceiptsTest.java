@@ -84,7 +84,7 @@ class UploadReceiptsTest extends GatewayTestBase {
 
         gateway.store().deleteAll(doomed);
         append(file).refused(400, "already added");
-        upkeep.forget(table.id(), doomed);
+        upkeep.forget(table.id(), doomed, true);
         append(file).refused(400, "is missing");
 
         StoredObject again = upload("a");

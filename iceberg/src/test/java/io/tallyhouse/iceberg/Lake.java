@@ -132,7 +132,7 @@ final class Lake {
                 return;
             }
             store.deleteAll(doomed);
-            catalog.upkeep().forget(table.id(), doomed);
+            catalog.upkeep().forget(table.id(), doomed, true);
         }
     }
 

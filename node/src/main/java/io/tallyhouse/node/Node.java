@@ -114,7 +114,7 @@ final class Node implements AutoCloseable {
                 tenant -> admission.allowed(tenant, Limit.TABLES),
                 settings));
         pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
-        Housekeeper housekeeper = own(new Housekeeper(shards, groups, metrics));
+        Housekeeper housekeeper = own(new Housekeeper(shards, groups, settings, metrics));
         pulse.trade(
                 transport,
                 () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),

@@ -36,11 +36,10 @@ final class ChoreLoop implements AutoCloseable {
         void run(TableId table);
     }
 
-    record Plan(Chore chore, Job job, int slots, Duration lease, Thread.Builder threads) {}
+    record Plan(Chore chore, Job job, int slots, Duration poll, Duration lease, Thread.Builder threads) {}
 
     private final Plan plan;
     private final Catalog catalog;
-    private final Duration poll;
     private final MeterRegistry metrics;
     private final String name;
     private final ExecutorService threads;
@@ -48,10 +47,9 @@ final class ChoreLoop implements AutoCloseable {
     private final BlockingQueue<Integer> shardsToAsk = new LinkedBlockingQueue<>();
     private final Map<Integer, Long> restUntilNanos = new HashMap<>();
 
-    private ChoreLoop(Plan plan, Catalog catalog, Duration poll, MeterRegistry metrics) {
+    private ChoreLoop(Plan plan, Catalog catalog, MeterRegistry metrics) {
         this.plan = plan;
         this.catalog = catalog;
-        this.poll = poll;
         this.metrics = metrics;
         this.name = plan.chore().name().toLowerCase(Locale.ROOT);
         this.threads =
@@ -59,10 +57,15 @@ final class ChoreLoop implements AutoCloseable {
         this.freeSlots = new Semaphore(plan.slots());
     }
 
-    static ChoreLoop start(Plan plan, Catalog catalog, Duration poll, MeterRegistry metrics) {
-        ChoreLoop loop = new ChoreLoop(plan, catalog, poll, metrics);
+    static ChoreLoop start(Plan plan, Catalog catalog, MeterRegistry metrics) {
+        ChoreLoop loop = new ChoreLoop(plan, catalog, metrics);
         loop.threads.execute(loop::dispatch);
         return loop;
+    }
+
+    /** On a thread like its jobs', but in no slot. */
+    void runAside(Runnable work) {
+        threads.execute(work);
     }
 
     @Override
@@ -87,7 +90,7 @@ final class ChoreLoop implements AutoCloseable {
             while (!threads.isShutdown()) {
                 if (System.nanoTime() - nextRoundNanos >= 0) {
                     catalog.shards().get().forEach(this::ask);
-                    nextRoundNanos = System.nanoTime() + poll.toNanos();
+                    nextRoundNanos = System.nanoTime() + plan.poll().toNanos();
                 }
                 Integer shard = shardsToAsk.poll(nextRoundNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
                 if (shard != null) {
@@ -99,7 +102,8 @@ final class ChoreLoop implements AutoCloseable {
         }
     }
 
-    private synchronized void ask(int shard) {
+    /** Has the shard asked for work without waiting for the next round. */
+    synchronized void ask(int shard) {
         if (!shardsToAsk.contains(shard)) {
             shardsToAsk.add(shard);
         }
@@ -125,7 +129,7 @@ final class ChoreLoop implements AutoCloseable {
             return catalog.upkeep().claim(shard, plan.chore(), limit, plan.lease());
         } catch (RuntimeException problem) {
             long nowNanos = System.nanoTime();
-            restUntilNanos.put(shard, nowNanos + poll.toNanos() + REST_FACTOR * (nowNanos - startNanos));
+            restUntilNanos.put(shard, nowNanos + plan.poll().toNanos() + REST_FACTOR * (nowNanos - startNanos));
             metrics.counter("tallyhouse.maintenance.failed.claims", "chore", name)
                     .increment();
             LOG.debug("Cannot claim {} work in shard {}", name, shard, problem);

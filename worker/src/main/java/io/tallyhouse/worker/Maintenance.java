@@ -1,7 +1,7 @@
 package io.tallyhouse.worker;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Pace;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
@@ -10,17 +10,24 @@ import io.tallyhouse.worker.collection.Collector;
 import io.tallyhouse.worker.collection.Sweeper;
 import io.tallyhouse.worker.compaction.Compactor;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
+import io.tallyhouse.worker.parquet.Rehearsal;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 
 /** Runs collection, sweeps and compaction in the background. Workers share the work through the catalog alone. */
 public final class Maintenance implements AutoCloseable {
-    private static final int TABLES_COLLECTED_AT_ONCE = 64;
+    private static final int TABLES_COLLECTED_AT_ONCE = 32;
     private static final int TABLES_SWEPT_AT_ONCE = 16;
 
     /** A sweep lists a whole table, which can take minutes. */
     private static final int LEASES_PER_SWEEP = 5;
+
+    /** Most tables are in these two queues, for later, so a look costs a seek for each tenant. Neither is urgent. */
+    private static final int POLLS_PER_COMPACT_ROUND = 4;
+
+    private static final int POLLS_PER_SWEEP_ROUND = 8;
+    private static final int POLLS_PER_COLLECT_ROUND = 2;
 
     private final List<ChoreLoop> loops;
     private final ReaderProcesses readers;
@@ -33,33 +40,54 @@ public final class Maintenance implements AutoCloseable {
     public static Maintenance start(Catalog catalog, ObjectStore store, Settings settings, MeterRegistry metrics) {
         Duration poll = settings.get(WorkerSettings.POLL);
         Duration lease = settings.get(WorkerSettings.LEASE);
-        RateLimiter deletes = RateLimiter.create(settings.get(WorkerSettings.COLLECTION_RATE));
-        Collector collector = new Collector(catalog.upkeep(), store, deletes::acquire, metrics);
-        Sweeper sweeper = new Sweeper(catalog.upkeep(), store, deletes::acquire, metrics);
-        int compactionThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
-        ReaderProcesses readers = new ReaderProcesses(compactionThreads);
+        Pace deletes = new Pace(settings.get(WorkerSettings.COLLECTION_RATE));
+        Collector collector = new Collector(catalog.upkeep(), store, deletes::await, metrics);
+        Sweeper sweeper = new Sweeper(catalog.upkeep(), store, deletes::await, metrics);
+        int crowdedThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
+        int otherThreads = Math.ceilDiv(crowdedThreads, 2);
+        ReaderProcesses readers = new ReaderProcesses(crowdedThreads + otherThreads);
         Compactor compactor = new Compactor(catalog, store, readers, InstantSource.system(), settings, metrics);
 
         ChoreLoop.Plan collection = new ChoreLoop.Plan(
-                Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, lease, Thread.ofVirtual());
+                Chore.COLLECT,
+                collector::collect,
+                TABLES_COLLECTED_AT_ONCE,
+                poll.multipliedBy(POLLS_PER_COLLECT_ROUND),
+                lease,
+                Thread.ofVirtual());
         ChoreLoop.Plan sweeps = new ChoreLoop.Plan(
                 Chore.SWEEP,
                 sweeper::sweep,
                 TABLES_SWEPT_AT_ONCE,
+                poll.multipliedBy(POLLS_PER_SWEEP_ROUND),
                 lease.multipliedBy(LEASES_PER_SWEEP),
                 Thread.ofVirtual());
         // Virtual threads are not pre-empted, so a long merge on one would hold up the commits queued behind it.
         ChoreLoop.Plan compaction = new ChoreLoop.Plan(
                 Chore.COMPACT,
                 compactor::compact,
-                compactionThreads,
+                otherThreads,
+                poll.multipliedBy(POLLS_PER_COMPACT_ROUND),
                 lease,
                 Thread.ofPlatform().daemon());
+        ChoreLoop crowded = ChoreLoop.start(
+                new ChoreLoop.Plan(
+                        Chore.COMPACT_CROWDED,
+                        compactor::compact,
+                        crowdedThreads,
+                        poll,
+                        lease,
+                        Thread.ofPlatform().daemon()),
+                catalog,
+                metrics);
+        catalog.upkeep().onCrowded(crowded::ask);
+        crowded.runAside(() -> Rehearsal.run(readers));
         return new Maintenance(
                 List.of(
-                        ChoreLoop.start(collection, catalog, poll, metrics),
-                        ChoreLoop.start(sweeps, catalog, poll, metrics),
-                        ChoreLoop.start(compaction, catalog, poll, metrics)),
+                        ChoreLoop.start(collection, catalog, metrics),
+                        ChoreLoop.start(sweeps, catalog, metrics),
+                        ChoreLoop.start(compaction, catalog, metrics),
+                        crowded),
                 readers);
     }
 

@@ -6,14 +6,14 @@ import java.util.List;
 
 /** The options of collection and compaction. */
 public final class WorkerSettings {
-    public static final Setting<Duration> POLL =
-            Setting.millis("maintenance.poll-ms", 1000, "How often an idle worker asks each shard for due work");
+    public static final Setting<Duration> POLL = Setting.millis(
+            "maintenance.poll-ms", 1000, "How often an idle worker asks each shard for its most urgent work");
     public static final Setting<Duration> LEASE = Setting.seconds(
             "maintenance.lease-seconds", 60, "How long failed or interrupted work waits before it is offered again");
     public static final Setting<Integer> COLLECTION_RATE =
             Setting.count("collection.objects-per-second", 8_000, "The most objects that one worker deletes a second");
-    public static final Setting<Integer> COMPACTION_THREADS =
-            Setting.count("compaction.threads", 4, "How many tables one worker compacts at once");
+    public static final Setting<Integer> COMPACTION_THREADS = Setting.count(
+            "compaction.threads", 4, "How many crowded tables one worker compacts at once, beside half as many others");
     public static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
             "compaction.target-file-bytes", 128L << 20, "The size to merge towards; a file of half of it is full");
     public static final Setting<Duration> QUIET = Setting.seconds(

@@ -64,7 +64,7 @@ public final class TestWorker {
                 switch (chore) {
                     case COLLECT -> collector.collect(table);
                     case SWEEP -> sweeper.sweep(table);
-                    case COMPACT -> compactor.compact(table);
+                    case COMPACT, COMPACT_CROWDED -> compactor.compact(table);
                 }
             }
         }

@@ -1,57 +1,63 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.table.proto.Survey;
+import io.tallyhouse.model.Pace;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tidies each shard that this node leads, and publishes what those shards hold and owe. */
 public final class Housekeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
-    private static final Duration IDLE_WAIT = Duration.ofMillis(500);
-    private static final Duration REPORT_PERIOD = Duration.ofSeconds(2);
-
-    /** About 40,000 snapshots or 14,000 files a second, over all the shards that a node leads. */
-    private static final int STEPS_PER_SECOND = 340;
+    private static final Duration IDLE_WAIT = Duration.ofSeconds(1);
+    private static final Duration SURVEY_PERIOD = Duration.ofSeconds(2);
 
     private final TableShards shards;
     private final Groups groups;
-    private final ShardGauges gauges;
-    private final AtomicLong nextStepNanos = new AtomicLong(System.nanoTime());
+    private final Pace pace;
+    private final int stepRows;
     private final Set<Integer> attended = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("housekeeper").factory());
 
-    private volatile Map<Integer, Duration> backlogs = Map.of();
+    private volatile List<Survey> surveys = List.of();
 
-    public Housekeeper(TableShards shards, Groups groups, MeterRegistry metrics) {
+    public Housekeeper(TableShards shards, Groups groups, Settings settings, MeterRegistry metrics) {
         this.shards = shards;
         this.groups = groups;
-        this.gauges = new ShardGauges(shards.client(), metrics);
+        this.pace = new Pace(settings.get(TableSettings.TIDY_RATE));
+        this.stepRows = settings.get(TableSettings.STEP_ROWS);
+        new ShardGauges(() -> surveys).register(metrics);
     }
 
     public Housekeeper start() {
         threads.execute(() -> repeat(() -> true, this::attendNewShards));
-        threads.execute(() -> repeat(() -> true, this::report));
+        threads.execute(() -> repeat(() -> true, this::survey));
         return this;
     }
 
     /** By tenant id, how far expiry or collection is behind in the shards led here, if by a minute or more. */
     public Map<Integer, Duration> backlogs() {
-        return backlogs;
+        return surveys.stream()
+                .flatMap(survey -> survey.getTenantWaitsMsMap().entrySet().stream())
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, wait -> Duration.ofMillis(wait.getValue()), Comparators::max));
     }
 
     @Override
@@ -72,21 +78,25 @@ public final class Housekeeper implements AutoCloseable {
     }
 
     private Duration tidy(int shard) {
-        return shards.tidy(shard) ? untilNextStep() : IDLE_WAIT;
+        if (!shards.tidy(shard)) {
+            return IDLE_WAIT;
+        }
+        pace.await(stepRows);
+        return Duration.ZERO;
     }
 
-    /** Evenly spaced, with no credit for idle time: a burst of steps would show in commits' latency. */
-    private Duration untilNextStep() {
-        long nowNanos = System.nanoTime();
-        long gapNanos = TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
-        long turnNanos = nextStepNanos.updateAndGet(last -> nowNanos + Math.max(0, last + gapNanos - nowNanos));
-        return Duration.ofNanos(turnNanos - nowNanos);
-    }
-
-    private Duration report() {
-        gauges.refresh(ledShards());
-        backlogs = TenantBacklogs.of(shards.client(), ledShards());
-        return REPORT_PERIOD;
+    /** A shard that cannot answer must not leave the others' figures stale. */
+    private Duration survey() {
+        List<Survey> answers = new ArrayList<>();
+        for (int shard : ledShards()) {
+            try {
+                answers.add(shards.survey(shard));
+            } catch (RequestException noLeader) {
+                LOG.debug("shard {} cannot be surveyed: {}", shard, noLeader.getMessage());
+            }
+        }
+        surveys = answers;
+        return SURVEY_PERIOD;
     }
 
     private List<Integer> ledShards() {

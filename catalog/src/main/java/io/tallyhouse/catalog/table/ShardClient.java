@@ -18,6 +18,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.replication.Groups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ final class ShardClient {
     private final Groups groups;
     private final IntSupplier shardCount;
     private final Policy policy;
+    private volatile IntConsumer crowded = _ -> {};
 
     ShardClient(Groups groups, IntSupplier shardCount, Settings settings) {
         this.groups = groups;
@@ -72,6 +74,10 @@ final class ShardClient {
 
     static TableQuery.Builder query(Target target) {
         return TableQuery.newBuilder().setTarget(target);
+    }
+
+    void onCrowded(IntConsumer listener) {
+        crowded = listener;
     }
 
     List<Integer> shards() {
@@ -136,7 +142,12 @@ final class ShardClient {
         if (request.size() > Groups.MAX_COMMAND_BYTES) {
             throw Failure.TOO_LARGE.because("the change has over 4 MB of schemas, properties and summaries");
         }
-        return parse(groups.propose(shardOf(command.getTarget()), request));
+        int shard = shardOf(command.getTarget());
+        TableReply reply = parse(groups.propose(shard, request));
+        if (reply.getCrowded()) {
+            crowded.accept(shard);
+        }
+        return reply;
     }
 
     private int shardOf(Target target) {

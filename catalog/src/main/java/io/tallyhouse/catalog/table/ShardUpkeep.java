@@ -9,8 +9,10 @@ import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.Queue;
+import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -21,30 +23,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /** Hands out the shards' due work. */
 final class ShardUpkeep implements Upkeep {
     private record Turn(int shard, Queue queue) {}
 
+    /** Tables that were due, in the order of their next steps. Going round them saves a read for each step. */
+    private record Round(List<Target> tables, int stepsLeft) {}
+
+    private static final int ROUND_TABLES = 16;
+    private static final int ROUND_STEPS = 32;
+
     private final ShardClient shards;
+    private final int stepRows;
+    private final Map<Integer, Round> rounds = new ConcurrentHashMap<>();
     private final Map<Turn, Integer> lastTenants = new ConcurrentHashMap<>();
 
-    ShardUpkeep(ShardClient shards) {
+    ShardUpkeep(ShardClient shards, int stepRows) {
+        this.stepRows = stepRows;
         this.shards = shards;
     }
 
     /** Does one small step of the upkeep that needs no worker, and says whether there was any to do. */
     boolean tidy(int shard) {
-        List<Target> due = due(shard, Queue.TIDY, 16);
-        if (!due.isEmpty()) {
-            passTurn(
-                    shard,
-                    Queue.TIDY,
-                    shards.execute(command(wholeShard(shard))
-                                    .setTidy(TableCommand.Tidy.newBuilder().addAllTables(due)))
-                            .getTablesList());
+        Round round = rounds.remove(shard);
+        if (round == null) {
+            round = new Round(due(shard, Queue.TIDY, ROUND_TABLES), ROUND_STEPS);
+            if (round.tables().isEmpty()) {
+                return false;
+            }
+            passTurn(shard, Queue.TIDY, round.tables());
         }
-        return !due.isEmpty();
+        TableReply reply = shards.execute(command(wholeShard(shard))
+                .setTidy(TableCommand.Tidy.newBuilder()
+                        .addAllTables(round.tables())
+                        .setBudget(stepRows)));
+        List<Target> left = Stream.concat(
+                        round.tables().stream().skip(reply.getTablesCount()), reply.getUnfinishedList().stream())
+                .toList();
+        if (!left.isEmpty() && round.stepsLeft() > 1) {
+            rounds.put(shard, new Round(left, round.stepsLeft() - 1));
+        }
+        return true;
+    }
+
+    Survey survey(int shard) {
+        return shards.read(query(wholeShard(shard)).setSurvey(Nothing.getDefaultInstance()))
+                .getSurvey();
+    }
+
+    @Override
+    public void onCrowded(IntConsumer listener) {
+        shards.onCrowded(listener);
     }
 
     @Override
@@ -71,11 +103,14 @@ final class ShardUpkeep implements Upkeep {
     }
 
     @Override
-    public void forget(TableId table, List<ObjectVersion> deleted) {
+    public void forget(TableId table, List<ObjectVersion> deleted, boolean last) {
         // Small commands, since commits wait behind each. An empty list still ends the chore.
-        List<List<ObjectVersion>> batches = deleted.isEmpty() ? List.of(deleted) : Lists.partition(deleted, 64);
-        for (List<ObjectVersion> batch : batches) {
-            TableCommand.Forget.Builder forget = TableCommand.Forget.newBuilder();
+        List<List<ObjectVersion>> batches =
+                deleted.isEmpty() ? List.of(deleted) : Lists.partition(deleted, Math.ceilDiv(stepRows, 2));
+        for (int index = 0; index < batches.size(); index++) {
+            List<ObjectVersion> batch = batches.get(index);
+            TableCommand.Forget.Builder forget =
+                    TableCommand.Forget.newBuilder().setLast(last && index == batches.size() - 1);
             batch.forEach(object -> forget.addObjects(ObjectWrite.newBuilder()
                     .setPath(TablePaths.pathOfKey(object.key()))
                     .setWriteId(object.writeId())));

@@ -15,7 +15,14 @@ public final class TableSettings {
     public static final Setting<Duration> ORPHAN_GRACE =
             Setting.seconds("orphan.grace-seconds", 259_200, "How long after its upload a file can still be committed");
 
-    public static final List<Setting<?>> ALL = List.of(PIN_MAX, HOLD, REQUEST_KEY, ORPHAN_GRACE);
+    public static final Setting<Integer> TIDY_RATE = Setting.count(
+            "maintenance.rows-per-second",
+            44_000,
+            "The most snapshots that one node expires a second; a file counts as 4");
+    public static final Setting<Integer> STEP_ROWS =
+            Setting.count("maintenance.step-rows", 64, "How many of those one step takes; commits wait behind a step");
+
+    public static final List<Setting<?>> ALL = List.of(PIN_MAX, HOLD, REQUEST_KEY, ORPHAN_GRACE, TIDY_RATE, STEP_ROWS);
 
     private TableSettings() {}
 }

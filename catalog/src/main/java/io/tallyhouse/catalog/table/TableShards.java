@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
@@ -18,7 +19,7 @@ public final class TableShards {
 
     public TableShards(Groups groups, IntSupplier shardCount, ObjectStore store, Settings settings) {
         this.shards = new ShardClient(groups, shardCount, settings);
-        this.upkeep = new ShardUpkeep(shards);
+        this.upkeep = new ShardUpkeep(shards, settings.get(TableSettings.STEP_ROWS));
         Tables tables = new ShardTables(shards);
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
         Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom());
@@ -38,7 +39,7 @@ public final class TableShards {
         return upkeep.tidy(shard);
     }
 
-    ShardClient client() {
-        return shards;
+    Survey survey(int shard) {
+        return upkeep.survey(shard);
     }
 }

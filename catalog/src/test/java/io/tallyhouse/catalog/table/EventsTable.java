@@ -182,7 +182,7 @@ final class EventsTable {
             for (TableId table : collecting) {
                 List<ObjectVersion> doomed = upkeep.doomed(table, 300);
                 memory.store().deleteAll(doomed);
-                upkeep.forget(table, doomed);
+                upkeep.forget(table, doomed, true);
             }
             List<TableId> sweeping = upkeep.claim(1, Upkeep.Chore.SWEEP, 100, Duration.ofMinutes(1));
             sweeping.forEach(this::sweep);

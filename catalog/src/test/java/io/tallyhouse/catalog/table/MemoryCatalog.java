@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.table.proto.Census;
+import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
@@ -108,12 +109,12 @@ public final class MemoryCatalog {
         }
     }
 
-    Map<Integer, Duration> backlogs() {
-        return TenantBacklogs.of(shards.client(), catalog().shards().get());
+    Survey survey() {
+        return shards.survey(1);
     }
 
     public Census census(int shard) {
-        return ShardGauges.census(shards.client(), shard);
+        return shards.survey(shard).getCensus();
     }
 
     /** How many rows mention the table, in its own range or in the shard's queues. */

@@ -98,7 +98,7 @@ class RecheckTest {
         Upkeep upkeep = table.catalog.upkeep();
         List<ObjectVersion> doomed = upkeep.doomed(table.id, 1);
         memory.store().deleteAll(doomed);
-        upkeep.forget(table.id, doomed);
+        upkeep.forget(table.id, doomed, true);
     }
 
     private MetadataObject manifest(String path) {

@@ -193,13 +193,28 @@ final class RetentionTest {
         EventsTable table = new EventsTable(EventsTable.keepingLast(1));
         table.append(table.data("a"));
         table.commitAfterReading(1, draft(Operation.DELETE, List.of(), "a"));
-        assertThat(table.memory.backlogs()).isEmpty();
+        assertThat(table.memory.survey().getTenantWaitsMsMap()).isEmpty();
 
         table.memory.advance(Duration.ofMinutes(5));
-        assertThat(table.memory.backlogs()).containsOnlyKeys(1);
+        assertThat(table.memory.survey().getTenantWaitsMsMap()).containsOnlyKeys(1);
         table.collect();
 
-        assertThat(table.memory.backlogs()).isEmpty();
+        assertThat(table.memory.survey().getTenantWaitsMsMap()).isEmpty();
+    }
+
+    @Test
+    void aBacklogsAgeIsThatOfItsOldestTableThoughAnotherTenantHasTooManyToCount() {
+        MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
+        DefinitionChange definition =
+                Definitions.first(EventsTable.SCHEMA, EventsTable.SPEC, SortOrder.unsorted(), Map.of());
+        memory.drop(memory.createTable(2, definition).id());
+        memory.advance(Duration.ofHours(1));
+        for (int each = 0; each < 2_100; each++) {
+            memory.drop(memory.createTable(1, definition).id());
+        }
+
+        assertThat(memory.survey().getBacklogs(0).getLongestWaitMs()).isBetween(3_599_000L, 3_601_000L);
+        assertThat(memory.survey().getTenantWaitsMsMap()).containsOnlyKeys(2);
     }
 
     private static void render(EventsTable table, long snapshotId, List<String> added, List<String> reused) {

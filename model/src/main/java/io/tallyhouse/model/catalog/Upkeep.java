@@ -5,6 +5,7 @@ import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /**
  * The catalog's side of the chores that need the object store. Every step is safe to repeat, to run late, and to run
@@ -17,7 +18,9 @@ public interface Upkeep {
         /** {@link #raiseFence}, delete the {@link #unknownKeys} written before it, then {@link #finishSweep}. */
         SWEEP,
         /** Merge small files, then {@link #finishCompaction}. */
-        COMPACT
+        COMPACT,
+        /** The same, for tables that have gained many files. They do not queue behind the others. */
+        COMPACT_CROWDED
     }
 
     /**
@@ -30,10 +33,13 @@ public interface Upkeep {
     /** Tables with the chore due, fairly across tenants. Each is offered again after the lease, unless finished. */
     List<TableId> claim(int shard, Chore chore, int limit, Duration lease);
 
+    /** Tells of a shard as soon as a commit through this node has crowded one of its tables. It must not block. */
+    void onCrowded(IntConsumer listener);
+
     List<ObjectVersion> doomed(TableId table, int limit);
 
-    /** Drops the rows of deleted objects. The chore is due again at once if more are doomed, and ends otherwise. */
-    void forget(TableId table, List<ObjectVersion> deleted);
+    /** Drops the rows of deleted objects. The chore ends if no more are doomed; after a turn's {@code last} call it is otherwise due again. */
+    void forget(TableId table, List<ObjectVersion> deleted, boolean last);
 
     Fence raiseFence(TableId table);
 

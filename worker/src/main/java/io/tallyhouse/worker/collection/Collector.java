@@ -16,10 +16,12 @@ import java.util.stream.Gatherers;
  * a crash deletes again, and a delete names one write, so a late one cannot hit a newer object of that key.
  */
 public final class Collector {
-    private static final int OBJECTS_PER_BATCH = 1024;
+    /** Uploads wait behind a batch in each store node's one writer. */
+    private static final int OBJECTS_PER_BATCH = 256;
 
-    /** A batch mostly waits for disks. More at once would queue ahead of the shard's commits. */
-    private static final int BATCHES_AT_ONCE = 3;
+    private static final int BATCHES_PER_TURN = 12;
+    /** A batch mostly waits for disks and round trips. */
+    private static final int BATCHES_AT_ONCE = 4;
 
     private final Upkeep upkeep;
     private final ObjectStore store;
@@ -36,20 +38,20 @@ public final class Collector {
 
     /** Deletes a few thousand objects at most. */
     public void collect(TableId table) {
-        List<ObjectVersion> doomed = upkeep.doomed(table, BATCHES_AT_ONCE * OBJECTS_PER_BATCH);
-        if (doomed.isEmpty()) {
-            upkeep.forget(table, doomed);
-            return;
-        }
-        pace.accept(doomed.size());
+        List<ObjectVersion> doomed = upkeep.doomed(table, BATCHES_PER_TURN * OBJECTS_PER_BATCH);
+        boolean oneBatch = doomed.size() <= OBJECTS_PER_BATCH;
         Lists.partition(doomed, OBJECTS_PER_BATCH).stream()
-                .gather(Gatherers.mapConcurrent(BATCHES_AT_ONCE, batch -> delete(table, batch)))
+                .gather(Gatherers.mapConcurrent(BATCHES_AT_ONCE, batch -> delete(table, batch, oneBatch)))
                 .forEach(deleted::increment);
+        if (doomed.isEmpty() || !oneBatch) {
+            upkeep.forget(table, List.of(), true);
+        }
     }
 
-    private int delete(TableId table, List<ObjectVersion> batch) {
+    private int delete(TableId table, List<ObjectVersion> batch, boolean last) {
+        pace.accept(batch.size());
         store.deleteAll(batch);
-        upkeep.forget(table, batch);
+        upkeep.forget(table, batch, last);
         return batch.size();
     }
 }

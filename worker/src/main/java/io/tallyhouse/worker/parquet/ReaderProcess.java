@@ -39,6 +39,8 @@ final class ReaderProcess {
                         "-XX:+UseSerialGC",
                         "-XX:ActiveProcessorCount=2",
                         "-XX:-UsePerfData",
+                        // See journal/jit-fault.md.
+                        "-XX:EliminateAllocationArraySizeLimit=0",
                         // Standard output carries the cues, so the JVM must keep off it.
                         "-Xlog:disable",
                         "-XX:+DisplayVMOutputToStderr",

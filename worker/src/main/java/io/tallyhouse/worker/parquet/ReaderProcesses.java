@@ -7,6 +7,7 @@ import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,18 @@ public final class ReaderProcesses implements AutoCloseable {
     private static final int HEAP_DIVISOR = 4;
 
     /** A new process takes seconds to get up to speed, so waiting this long for a busy one is the better bet. */
-    private static final Duration PATIENCE = Duration.ofMillis(50);
+    private static final Duration PATIENCE = Duration.ofMillis(500);
 
     /** That a process is slow in its first seconds is no reason for another. */
     private static final Duration WARM_UP = Duration.ofSeconds(5);
 
+    /** A job's next file follows within this, and another table's in between would make the process rebuild its decoders. */
+    private static final Duration RESERVED = Duration.ofMillis(2);
+
+    private record Idle(ReaderProcess reader, long sinceNanos) {}
+
     private final long heapBytes;
-    private final Deque<ReaderProcess> idle = new ArrayDeque<>();
+    private final Deque<Idle> idle = new ArrayDeque<>();
     private int lent;
     private long lastStartNanos = System.nanoTime();
     private boolean closed;
@@ -55,32 +61,46 @@ public final class ReaderProcesses implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        idle.forEach(ReaderProcess::end);
+        idle.forEach(each -> each.reader().end());
         idle.clear();
     }
 
     /** Null tells the caller to start one. Either way it must call {@link #putBack}. */
     private synchronized @Nullable ReaderProcess borrow(TableLayout layout) {
         long sinceNanos = System.nanoTime();
-        while (idle.isEmpty() && lent > 0 && patienceLeftNanos(sinceNanos) > 0) {
-            try {
-                TimeUnit.NANOSECONDS.timedWait(this, patienceLeftNanos(sinceNanos));
-            } catch (InterruptedException stopping) {
-                Thread.currentThread().interrupt();
-                throw Failure.UNAVAILABLE.because("the worker is stopping");
+        while (true) {
+            idle.removeIf(each -> !each.reader().isReady());
+            long patienceNanos = patienceLeftNanos(sinceNanos);
+            long freeBeforeNanos = System.nanoTime() - (patienceNanos > 0 ? RESERVED.toNanos() : 0);
+            // The last one used is the likeliest to have its code compiled.
+            Optional<Idle> best = idle.stream()
+                    .filter(each -> each.reader().knows(layout))
+                    .findFirst()
+                    .or(() -> idle.stream()
+                            .filter(each -> each.sinceNanos() - freeBeforeNanos <= 0)
+                            .findFirst());
+            if (best.isPresent()) {
+                lent++;
+                idle.remove(best.get());
+                return best.get().reader();
             }
+            if (idle.isEmpty() && (lent == 0 || patienceNanos <= 0)) {
+                lent++;
+                lastStartNanos = System.nanoTime();
+                return null;
+            }
+            pause();
         }
-        lent++;
-        idle.removeIf(reader -> !reader.isReady());
-        if (idle.isEmpty()) {
-            lastStartNanos = System.nanoTime();
-            return null;
+    }
+
+    /** Waking for each file that is put back would cost more than looking this often. */
+    private void pause() {
+        try {
+            TimeUnit.NANOSECONDS.timedWait(this, RESERVED.toNanos());
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            throw Failure.UNAVAILABLE.because("the worker is stopping");
         }
-        // The last one used is the likeliest to have its code compiled.
-        ReaderProcess best =
-                idle.stream().filter(each -> each.knows(layout)).findFirst().orElse(idle.getFirst());
-        idle.remove(best);
-        return best;
     }
 
     private long patienceLeftNanos(long sinceNanos) {
@@ -90,14 +110,13 @@ public final class ReaderProcesses implements AutoCloseable {
 
     private synchronized void putBack(@Nullable ReaderProcess reader) {
         lent--;
-        notifyAll();
         if (reader == null) {
             return;
         }
         if (closed || !reader.isReady()) {
             reader.end();
         } else {
-            idle.addFirst(reader);
+            idle.addFirst(new Idle(reader, System.nanoTime()));
         }
     }
 }

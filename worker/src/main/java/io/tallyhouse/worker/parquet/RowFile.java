@@ -8,12 +8,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import io.tallyhouse.worker.parquet.proto.ReadRequest.Reading;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -28,21 +27,25 @@ public final class RowFile {
     private static final int HEAD_BYTES = 64 << 10;
 
     /** What the files of one job share. */
-    record Context(ObjectStore store, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {}
+    record Context(TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {}
+
+    interface Content {
+        InputStream read(long offset, int length);
+    }
 
     private final Context context;
     private final FileEntry entry;
-    private final StoredObject object;
+    private final Content content;
     private final ByteString head;
 
     /** Fetches the first bytes, which are all of a small file. */
-    RowFile(Context context, FileEntry entry, StoredObject object) {
+    RowFile(Context context, FileEntry entry, long sizeBytes, Content content) {
         this.context = context;
         this.entry = entry;
-        this.object = object;
-        this.head = object.size() == 0
+        this.content = content;
+        this.head = sizeBytes == 0
                 ? ByteString.EMPTY
-                : UnsafeByteOperations.unsafeWrap(fetch(0, (int) Math.min(HEAD_BYTES, object.size())));
+                : UnsafeByteOperations.unsafeWrap(fetch(0, (int) Math.min(HEAD_BYTES, sizeBytes)));
     }
 
     public FileEntry entry() {
@@ -80,12 +83,12 @@ public final class RowFile {
 
     /** A failed read surfaces as the store's failure, so the file is not blamed for it. */
     private byte[] fetch(long offset, int length) {
-        try (DataInputStream content = new DataInputStream(context.store().read(object, offset, length))) {
+        try (DataInputStream in = new DataInputStream(content.read(offset, length))) {
             byte[] range = new byte[length];
-            content.readFully(range);
+            in.readFully(range);
             return range;
         } catch (IOException problem) {
-            throw Failure.UNAVAILABLE.because("cannot read " + object.key() + ": " + problem, problem);
+            throw Failure.UNAVAILABLE.because("cannot read " + entry.getPath() + ": " + problem, problem);
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 public final class RowReader {
     private static final int FILES_AT_ONCE = 32;
 
+    private final ObjectStore store;
     private final TableId table;
     private final RowFile.Context context;
 
@@ -25,7 +26,8 @@ public final class RowReader {
     public RowReader(
             ObjectStore store, TableId table, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {
         this.table = table;
-        this.context = new RowFile.Context(store, layout, readers, keepAlive);
+        this.context = new RowFile.Context(layout, readers, keepAlive);
+        this.store = store;
     }
 
     /** In order. Several are fetched at once, as a tiny file costs mostly round trips. */
@@ -34,10 +36,9 @@ public final class RowReader {
     }
 
     private List<RowFile> fetch(List<FileEntry> files) {
-        List<Optional<StoredObject>> objects = context.store()
-                .statAll(files.stream()
-                        .map(file -> TablePaths.key(table, file.getPath()))
-                        .toList());
+        List<Optional<StoredObject>> objects = store.statAll(files.stream()
+                .map(file -> TablePaths.key(table, file.getPath()))
+                .toList());
         return IntStream.range(0, files.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, index -> open(files.get(index), objects.get(index))))
@@ -47,6 +48,6 @@ public final class RowReader {
     private RowFile open(FileEntry file, Optional<StoredObject> found) {
         StoredObject object = found.filter(stored -> stored.writeId() == file.getWriteId())
                 .orElseThrow(() -> Failure.NOT_FOUND.because("the store does not have " + file.getPath()));
-        return new RowFile(context, file, object);
+        return new RowFile(context, file, object.size(), (offset, length) -> store.read(object, offset, length));
     }
 }

@@ -163,7 +163,7 @@ class CollectionTest {
         warehouse.collect();
 
         assertThat(table.stored()).isEmpty();
-        assertThat(deletes).hasValueBetween(2, 13);
+        assertThat(deletes).hasValueBetween(2, 12_000 / 256 + 1);
     }
 
     @Test

@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -18,6 +19,7 @@ import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.TestWorker;
 import io.tallyhouse.worker.Warehouse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -111,18 +113,27 @@ class CompactionTest {
     }
 
     @Test
-    void servesTheTableFurthestBehindFirstButNotForEver() {
-        TestTable longDue = warehouse.createTable(Map.of());
-        TestTable furthestBehind = warehouse.createTable(Map.of());
+    void aCrowdedTableIsAnnouncedAndQueuesApartFromTheOthers() {
+        TestTable few = warehouse.createTable(Map.of());
+        TestTable slow = warehouse.createTable(Map.of());
+        List<Integer> announced = new ArrayList<>();
+        warehouse.catalog.upkeep().onCrowded(announced::add);
+        appendAtOnce(few, 5);
         warehouse.advance(Duration.ofHours(1));
-        appendAtOnce(longDue, 64);
+        appendAtOnce(slow, 60);
         warehouse.advance(Duration.ofMinutes(1));
+        appendAtOnce(slow, 60);
         appendAtOnce(table, 64);
-        warehouse.advance(Duration.ofSeconds(1));
-        appendAtOnce(furthestBehind, 1000);
 
-        assertThat(warehouse.catalog.upkeep().claim(Warehouse.SHARD, Chore.COMPACT, 3, TestWorker.LEASE))
-                .containsExactly(longDue.id, furthestBehind.id, table.id);
+        assertThat(announced).containsExactly(Warehouse.SHARD);
+        assertThat(claim(Chore.COMPACT_CROWDED)).containsExactly(table.id);
+        assertThat(claim(Chore.COMPACT)).containsExactly(few.id);
+        appendAtOnce(slow, 8);
+        assertThat(claim(Chore.COMPACT_CROWDED)).containsExactly(slow.id);
+    }
+
+    private List<TableId> claim(Chore chore) {
+        return warehouse.catalog.upkeep().claim(Warehouse.SHARD, chore, 3, TestWorker.LEASE);
     }
 
     private static void appendAtOnce(TestTable to, int files) {

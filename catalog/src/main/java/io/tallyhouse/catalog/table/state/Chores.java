@@ -9,13 +9,12 @@ import java.time.Duration;
 
 /** Lends due tables to workers, and keeps track of when compaction is worth a look. */
 final class Chores {
-    private static final int FILES_PER_COMPACTION = 64;
+    /** A turn has a fixed cost, so a table waits for this many files, unless it is filling fast. */
+    private static final int CROWD_FILES = 128;
+
+    private static final int FAST_CROWD_FILES = 64;
+    private static final long FAST_MS = 5_000;
     private static final long FEW_FILES_WAIT_MS = Duration.ofMinutes(15).toMillis();
-
-    /** A table with more files waiting counts as due for longer, so it goes first. The limit keeps others from starving. */
-    private static final long HEAD_START_MS_PER_COMPACTION = 5_000;
-
-    private static final long MAX_HEAD_START_MS = 30_000;
 
     private Chores() {}
 
@@ -25,8 +24,12 @@ final class Chores {
         switch (queue) {
             case COLLECT -> table.row.setCollectDueMs(leaseEndMs);
             case SWEEP -> table.row.setSweepDueMs(leaseEndMs);
-            case COMPACT ->
-                table.row.setCompactDueMs(leaseEndMs).setCompacting(true).setUncompactedFiles(0);
+            case COMPACT, COMPACT_CROWDED ->
+                table.row
+                        .setCompactDueMs(leaseEndMs)
+                        .setCompacting(true)
+                        .clearUncompactedFiles()
+                        .clearUncompactedSinceMs();
             case TIDY, UNRECOGNIZED -> throw Failure.INVALID.because("workers cannot claim from queue " + queue);
         }
     }
@@ -36,6 +39,8 @@ final class Chores {
         table.editHead().setCompactedThrough(Math.max(table.head().getCompactedThrough(), through));
         table.row
                 .setCompacting(false)
+                // A turn that ran out of time or was overtaken has left the crowd there.
+                .setCrowded(table.row.getCrowded() && finish.hasAgainMs() && finish.getAgainMs() < FAST_MS)
                 .setCompactDueMs(
                         finish.hasAgainMs() ? DueQueues.sooner(0, table.now.logTimeMs() + finish.getAgainMs()) : 0);
         planCompaction(table);
@@ -43,16 +48,19 @@ final class Chores {
 
     static void planCompaction(TableEdit table) {
         TableRow.Builder row = table.row;
+        long nowMs = table.now.logTimeMs();
+        long files = row.getUncompactedFiles();
         if (row.getCompactionDisabled() || table.isDropped()) {
-            row.clearCompactDueMs().clearCompacting();
-        } else if (row.getUncompactedFiles() > 0
-                && !row.getCompacting()
-                && table.head().getState() == TableState.LIVE) {
-            long compactions = row.getUncompactedFiles() / FILES_PER_COMPACTION;
-            long waitMs = compactions == 0
-                    ? FEW_FILES_WAIT_MS
-                    : -Math.min(MAX_HEAD_START_MS, compactions * HEAD_START_MS_PER_COMPACTION);
-            row.setCompactDueMs(DueQueues.sooner(row.getCompactDueMs(), table.now.logTimeMs() + waitMs));
+            row.clearCompactDueMs().clearCompacting().clearCrowded();
+        } else if (files > 0) {
+            row.setUncompactedSinceMs(DueQueues.sooner(row.getUncompactedSinceMs(), nowMs));
+            if (!row.getCompacting() && table.head().getState() == TableState.LIVE) {
+                boolean fast = nowMs - row.getUncompactedSinceMs() <= FAST_MS;
+                boolean crowded = files >= (fast ? FAST_CROWD_FILES : CROWD_FILES);
+                row.setCrowded(row.getCrowded() || crowded)
+                        .setCompactDueMs(
+                                DueQueues.sooner(row.getCompactDueMs(), nowMs + (crowded ? 0 : FEW_FILES_WAIT_MS)));
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.catalog.table.proto.Queue;
+import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -9,14 +10,23 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 
 /**
  * The shard's queues of tables with work due, so that maintenance never looks at an idle table. A key is the queue,
  * the tenant, the time and the table: tenants take turns, and within one the oldest work goes first.
  */
-final class DueQueues {
-    private static final List<Queue> QUEUES = List.of(Queue.TIDY, Queue.COLLECT, Queue.SWEEP, Queue.COMPACT);
+public final class DueQueues {
+    public static final List<Queue> QUEUES = List.copyOf(EnumSet.complementOf(EnumSet.of(Queue.UNRECOGNIZED)));
+
+    /** Counting a longer queue would cost more than it tells; the age goes on growing. */
+    private static final int MAX_COUNTED = 2_000;
+
+    private static final long BEHIND_MS = Duration.ofMinutes(1).toMillis();
+    private static final long TIME_SLICE_MS = 1_000;
+
     private static final int TENANT_OFFSET = Integer.BYTES + 2;
     private static final int TIME_OFFSET = TENANT_OFFSET + Integer.BYTES;
     private static final int SERIAL_OFFSET = TIME_OFFSET + Long.BYTES;
@@ -29,11 +39,20 @@ final class DueQueues {
         return dueMs == 0 ? wanted : Math.min(dueMs, wanted);
     }
 
+    /**
+     * The due time of work that goes on at once. It changes only once a second, since each move leaves a tombstone that
+     * every look at the queue must step over.
+     */
+    static long again(LogPosition now) {
+        return Math.max(1, now.logTimeMs() / TIME_SLICE_MS * TIME_SLICE_MS);
+    }
+
     static long dueMs(TableRowOrBuilder table, Queue queue) {
         return switch (queue) {
             case COLLECT -> table.getCollectDueMs();
             case SWEEP -> table.getSweepDueMs();
-            case COMPACT -> table.getCompactDueMs();
+            case COMPACT -> table.getCrowded() ? 0 : table.getCompactDueMs();
+            case COMPACT_CROWDED -> table.getCrowded() ? table.getCompactDueMs() : 0;
             case TIDY, UNRECOGNIZED -> table.getTidyDueMs();
         };
     }
@@ -55,7 +74,6 @@ final class DueQueues {
         }
     }
 
-    /** The tables that are due, and how long each has been. */
     static TableReply.Builder due(Rows rows, int shard, TableQuery.Due query, LogPosition now) {
         TableReply.Builder reply = TableReply.newBuilder();
         byte[] turn = prefix(query.getQueue()).addInt(query.getAfterTenant()).end();
@@ -70,22 +88,49 @@ final class DueQueues {
             while (cursor.valid() && reply.getTablesCount() < query.getLimit()) {
                 byte[] key = cursor.key();
                 int tenant = Key.intAt(key, TENANT_OFFSET);
-                long dueMs = Key.longAt(key, TIME_OFFSET);
-                boolean due = isDue(dueMs, now);
-                if (due) {
+                if (isDue(Key.longAt(key, TIME_OFFSET), now)) {
                     reply.addTablesBuilder()
                             .setTenant(tenant)
                             .setShard(shard)
                             .setSerial(Key.longAt(key, SERIAL_OFFSET));
-                    reply.addWaitedMs(now.logTimeMs() - dueMs);
-                }
-                if (due && !query.getOneATenant()) {
                     cursor.next();
                 } else {
                     cursor.seek(prefix(query.getQueue()).addInt(tenant).end());
                 }
             }
         }
+    }
+
+    static Survey survey(Rows rows, LogPosition now) {
+        Survey.Builder survey = Survey.newBuilder().setCensus(Censuses.read(rows));
+        QUEUES.forEach(queue -> survey(rows, queue, now, survey));
+        return survey.build();
+    }
+
+    /** Looks at every tenant's oldest, however many tables it has counted. */
+    private static void survey(Rows rows, Queue queue, LogPosition now, Survey.Builder survey) {
+        Survey.Backlog.Builder backlog = Survey.Backlog.newBuilder().setQueue(queue);
+        try (Rows.Cursor cursor = rows.scan(prefix(queue).bytes(), prefix(queue).end())) {
+            while (cursor.valid()) {
+                int tenant = Key.intAt(cursor.key(), TENANT_OFFSET);
+                long dueMs = Key.longAt(cursor.key(), TIME_OFFSET);
+                if (isDue(dueMs, now)) {
+                    long waitMs = now.logTimeMs() - dueMs;
+                    backlog.setTables(backlog.getTables() + 1)
+                            .setLongestWaitMs(Math.max(backlog.getLongestWaitMs(), waitMs));
+                    if ((queue == Queue.TIDY || queue == Queue.COLLECT)
+                            && waitMs >= survey.getTenantWaitsMsOrDefault(tenant, BEHIND_MS)) {
+                        survey.putTenantWaitsMs(tenant, waitMs);
+                    }
+                }
+                if (isDue(dueMs, now) && backlog.getTables() < MAX_COUNTED) {
+                    cursor.next();
+                } else {
+                    cursor.seek(prefix(queue).addInt(tenant).end());
+                }
+            }
+        }
+        survey.addBacklogs(backlog);
     }
 
     private static byte[] key(Queue queue, TableId table, long timeMs) {

@@ -57,7 +57,8 @@ final class KnownObjects {
                 .toList();
     }
 
-    static void forget(TableEdit table, List<ObjectWrite> deleted) {
+    /** @param last the collector's turn ends here; until then the table stays lent to it */
+    static void forget(TableEdit table, List<ObjectWrite> deleted, boolean last) {
         TableRow.Builder row = table.row;
         for (ObjectWrite each : deleted) {
             PathRow object = table.path(each.getPath());
@@ -72,7 +73,9 @@ final class KnownObjects {
             }
         }
         if (row.getDoomedObjects() > 0) {
-            row.setCollectDueMs(DueQueues.sooner(0, table.now.logTimeMs()));
+            if (last) {
+                row.setCollectDueMs(DueQueues.again(table.now));
+            }
         } else {
             row.clearCollectDueMs().clearLastForgottenPath();
             if (table.isDropped()) {

@@ -1,11 +1,15 @@
 package io.tallyhouse.catalog.table.state;
 
-/** How much more a maintenance command may do. Commits wait behind it, so it stays under a millisecond's work. */
+/** How much more a maintenance command may do. Commits wait behind it, so it is a fraction of a millisecond's work. */
 final class StepBudget {
     /** What retiring or dooming one file costs, in units of deleting one plain row. */
-    static final int FILE = 3;
+    static final int FILE = 4;
 
-    private int left = 128;
+    private int left;
+
+    StepBudget(int units) {
+        this.left = units;
+    }
 
     int left() {
         return Math.max(0, left);

@@ -40,7 +40,7 @@ final class TableCommands {
         TableEdit table = edit(target, stored == null ? TableRow.getDefaultInstance() : stored);
         TableReply.Builder reply = command.hasLand() ? land(table, command.getLand()) : change(table);
         table.save();
-        return reply;
+        return reply.setCrowded(table.hasBecomeCrowded());
     }
 
     private TableReply.Builder land(TableEdit table, TableCommand.Land land) {
@@ -82,7 +82,11 @@ final class TableCommands {
                 reply.setHead(table.row.getHead());
             }
             case RECORD_RENDERING -> reply.setRendering(Renderings.record(table, command.getRecordRendering()));
-            case FORGET -> KnownObjects.forget(table, command.getForget().getObjectsList());
+            case FORGET ->
+                KnownObjects.forget(
+                        table,
+                        command.getForget().getObjectsList(),
+                        command.getForget().getLast());
             case RAISE_FENCE -> reply.setFence(Sweeps.raiseFence(table));
             case FINISH_SWEEP -> Sweeps.finish(table, command.getFinishSweep());
             case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());
@@ -105,10 +109,16 @@ final class TableCommands {
 
     private TableReply.Builder tidy(TableCommand.Tidy tidy) {
         TableReply.Builder reply = TableReply.newBuilder();
-        StepBudget budget = new StepBudget();
+        StepBudget budget = new StepBudget(tidy.getBudget());
         for (int next = 0; next < tidy.getTablesCount() && !budget.isSpent(); next++) {
-            ifDue(tidy.getTables(next), Queue.TIDY, table -> Tidying.step(table, budget));
-            reply.addTables(tidy.getTables(next));
+            Target target = tidy.getTables(next);
+            reply.addTables(target);
+            ifDue(target, Queue.TIDY, table -> {
+                Tidying.step(table, budget);
+                if (DueQueues.isDue(table.row.getTidyDueMs(), now)) {
+                    reply.addUnfinished(target);
+                }
+            });
         }
         return reply;
     }

@@ -59,7 +59,11 @@ final class TableEdit extends TableView {
     }
 
     void tidySoon() {
-        tidyBy(now.logTimeMs());
+        tidyBy(DueQueues.again(now));
+    }
+
+    boolean hasBecomeCrowded() {
+        return row.getCrowded() && !before.getCrowded();
     }
 
     /** Makes {@link #save} remove the table's last row. */

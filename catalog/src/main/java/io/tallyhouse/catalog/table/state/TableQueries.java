@@ -22,7 +22,7 @@ final class TableQueries {
         return switch (query.getQueryCase()) {
             case NAMING -> naming(target, now, rows);
             case DUE -> DueQueues.due(rows, target.getShard(), query.getDue(), now);
-            case CENSUS -> TableReply.newBuilder().setCensus(Censuses.read(rows));
+            case SURVEY -> TableReply.newBuilder().setSurvey(DueQueues.survey(rows, now));
             case TABLES ->
                 TableReply.newBuilder()
                         .addAllTables(Tenants.allTables(
