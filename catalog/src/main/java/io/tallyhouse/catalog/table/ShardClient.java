@@ -143,11 +143,12 @@ final class ShardClient {
             throw Failure.TOO_LARGE.because("the change has over 4 MB of schemas, properties and summaries");
         }
         int shard = shardOf(command.getTarget());
-        TableReply reply = parse(groups.propose(shard, request));
-        if (reply.getCrowded()) {
-            crowded.accept(shard);
-        }
-        return reply;
+        return parse(groups.propose(shard, request)).thenApply(reply -> {
+            if (reply.getCrowded()) {
+                crowded.accept(shard);
+            }
+            return reply;
+        });
     }
 
     private int shardOf(Target target) {
