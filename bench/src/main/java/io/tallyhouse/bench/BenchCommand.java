@@ -13,6 +13,7 @@ import picocli.CommandLine.Spec;
             CommitBench.class,
             NoisyBench.class,
             OverloadBench.class,
+            FaultsBench.class,
             ScaleBench.class,
             SteadyBench.class,
             CleanupBench.class,

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One node's process and disk. */
-final class Machine {
+public final class Machine {
     private static final Pattern DAMAGEABLE = Pattern.compile(
             "store/(packs|files)/.*|store/index/.*\\.log|replicas/log/.*\\.log|replicas/groups/[^/]*/rows/.*\\.sst");
     private static final int DAMAGED_FILES = 4;
@@ -32,13 +32,13 @@ final class Machine {
     private final ClusterFile.Entry entry;
     private final Path disk;
 
-    Machine(LocalCluster cluster, ClusterFile.Entry entry) {
+    public Machine(LocalCluster cluster, ClusterFile.Entry entry) {
         this.cluster = cluster;
         this.entry = entry;
         this.disk = Path.of(entry.dir());
     }
 
-    String id() {
+    public String id() {
         return entry.id();
     }
 
@@ -55,28 +55,28 @@ final class Machine {
     }
 
     /** From the next start. */
-    Impairments impair() throws IOException {
+    public Impairments impair() throws IOException {
         return Impairments.install(cluster, entry);
     }
 
-    void start() throws IOException {
+    public void start() throws IOException {
         cluster.start(id());
     }
 
-    void kill() {
+    public void kill() {
         end(ProcessHandle::destroyForcibly);
     }
 
-    void stop() {
+    public void stop() {
         end(ProcessHandle::destroy);
     }
 
     /** The node can then no longer prove its disk current. Writes that it had not synced are not lost. */
-    void forgetMarks() throws IOException {
+    public void forgetMarks() throws IOException {
         LocalCluster.forgetMarks(entry);
     }
 
-    void signal(String name) throws IOException {
+    public void signal(String name) throws IOException {
         Optional<ProcessHandle> process = cluster.process(id());
         if (process.isPresent()) {
             run("sh", "-c", "kill -" + name + " " + process.get().pid());
@@ -85,6 +85,11 @@ final class Machine {
 
     void emptyDisk() throws IOException {
         MoreFiles.deleteRecursively(disk, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** An empty disk, without the work of deleting the old one. */
+    public void setDiskAside() throws IOException {
+        Files.move(disk, beside(".saved"));
     }
 
     void saveDisk() throws IOException {
