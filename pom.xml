@@ -44,7 +44,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <iceberg.version>1.12.0</iceberg.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0</argLine>
+    <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0</argLine>
   </properties>
 
   <dependencyManagement>

@@ -787,6 +787,134 @@ paths:
           description: The usage
           content: {application/json: {schema: {$ref: '#/components/schemas/Usage'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/queries:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    post:
+      tags: [queries]
+      summary: Submit one SQL statement
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/wait-ms'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sql]
+              properties:
+                sql: {type: string, description: At most 256 KiB}
+                namespace: {type: string, description: Where tables named without one are looked for}
+                describe-only: {type: boolean, description: Give the result's columns and run nothing}
+      responses:
+        '200':
+          description: The query
+          content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      tags: [queries]
+      summary: List one's queries, newest first
+      parameters:
+        - $ref: '#/components/parameters/open'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: At most 100
+          content: {application/json: {schema: {$ref: '#/components/schemas/Queries'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/queries/{query-id}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/query-id'
+    get:
+      tags: [queries]
+      summary: Read a query's state
+      parameters:
+        - $ref: '#/components/parameters/wait-ms'
+      responses:
+        '200':
+          description: The query
+          content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [queries]
+      summary: Cancel a query; 409 once its write is committing
+      responses:
+        '200':
+          description: The query
+          content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/queries/{query-id}/rows:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/query-id'
+    get:
+      tags: [queries]
+      summary: Read a finished query's rows; 409 in any other state, 410 once they have expired
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: A page
+          content: {application/json: {schema: {$ref: '#/components/schemas/QueryRows'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/queries/{query-id}/pages/{page}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/query-id'
+      - {name: page, in: path, required: true, description: Counted from 0, schema: {type: integer}}
+    get:
+      tags: [queries]
+      summary: Read one page of the result as Arrow
+      responses:
+        '200':
+          description: A whole Arrow IPC stream
+          content: {application/vnd.apache.arrow.stream: {}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/queries:
+    get:
+      tags: [admin]
+      summary: List every tenant's queued and running queries
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: At most 100
+          content: {application/json: {schema: {$ref: '#/components/schemas/Queries'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/queries:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: List a tenant's queries, newest first
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/open'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: At most 100
+          content: {application/json: {schema: {$ref: '#/components/schemas/Queries'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/queries/{query-id}:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+      - $ref: '#/components/parameters/query-id'
+    delete:
+      tags: [admin]
+      summary: Cancel a tenant's query
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: The query
+          content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/cluster:
     get:
       tags: [admin]
@@ -872,6 +1000,21 @@ components:
       in: path
       required: true
       schema: {type: string}
+    query-id:
+      name: query-id
+      in: path
+      required: true
+      schema: {type: string}
+    wait-ms:
+      name: wait-ms
+      in: query
+      description: Hold the reply until the query ends, for at most this long and at most 30 s
+      schema: {type: integer}
+    open:
+      name: open
+      in: query
+      description: Only those that are queued or running
+      schema: {type: boolean}
     pin-id:
       name: pin-id
       in: path
@@ -936,6 +1079,50 @@ components:
       description: An Iceberg expression as JSON, over the current schema's names
       schema: {type: string}
   schemas:
+    Query:
+      type: object
+      required: [query-id, tenant, state, progress, attempts, submitted-at-ms]
+      properties:
+        query-id: {type: string}
+        tenant: {type: string}
+        state: {enum: [queued, running, finished, failed, cancelled]}
+        progress: {type: number, description: From 0 to 1; a rerun starts again}
+        attempts: {type: integer, description: How many times a worker has taken it}
+        sql: {type: string, description: Absent once expired; cut after 1000 characters in a listing}
+        worker: {type: string, description: A node's id}
+        submitted-at-ms: {type: integer}
+        started-at-ms: {type: integer}
+        ended-at-ms: {type: integer}
+        expires-at-ms: {type: integer, description: 'When the statement, result and error text go, at the earliest'}
+        result:
+          type: object
+          required: [rows, pages, bytes, files-read, bytes-read]
+          properties:
+            rows: {type: integer}
+            pages: {type: integer}
+            bytes: {type: integer}
+            rows-changed: {type: integer, description: Absent if the statement only reads}
+            files-read: {type: integer}
+            bytes-read: {type: integer}
+        error:
+          type: object
+          required: [message, type, code]
+          properties: {message: {type: string}, type: {type: string}, code: {type: integer}}
+    Queries:
+      type: object
+      required: [queries]
+      properties:
+        queries: {type: array, items: {$ref: '#/components/schemas/Query'}}
+        next-page-token: {type: string}
+    QueryRows:
+      type: object
+      required: [columns, rows]
+      properties:
+        columns:
+          type: array
+          items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: string}}}
+        rows: {type: array, items: {type: array}}
+        next-page-token: {type: string}
     Error:
       type: object
       required: [error]
@@ -1260,7 +1447,7 @@ components:
         max-snapshots-to-keep: {type: integer}
     ByLimit:
       type: object
-      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables]}
+      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables, queries, open-queries]}
       additionalProperties: {type: integer, minimum: 0}
     Limits:
       type: object

@@ -24,11 +24,15 @@ final class Queues {
     /** However busy commits are, the rest keep these. */
     private static final int MIN_OTHER_SLOTS = 4;
 
+    /** Calls that wait for a query have their own queue, or they would hold the few slots that commits leave. */
+    private static final int QUERY_SLOTS = 512;
+
     private static final int TICKS_AVERAGED = 8;
 
     private final FairQueue commits;
     private final FairQueue others;
     private final FairQueue store;
+    private final FairQueue queries;
     private final Map<Integer, FairQueue> shards = new ConcurrentHashMap<>();
     private final int idleOtherSlots;
     private final int shardSlots;
@@ -46,16 +50,19 @@ final class Queues {
         this.commits = new FairQueue("this node", () -> commitSlots, COMMITS, nanoTime);
         this.others = new FairQueue("this node", () -> otherSlots, OTHERS, nanoTime);
         this.store = new FairQueue("the store", () -> storeSlots, STORE, nanoTime);
-        Map.of("commits", commits, "others", others, "store", store).forEach((name, queue) -> {
-            metrics.gauge("tallyhouse.admission.slots", Tags.of("queue", name), queue, FairQueue::heldSlots);
-            metrics.gauge("tallyhouse.admission.waiting", Tags.of("queue", name), queue, FairQueue::waiting);
-        });
+        this.queries = new FairQueue("this node", () -> QUERY_SLOTS, OTHERS, nanoTime);
+        Map.of("commits", commits, "others", others, "store", store, "queries", queries)
+                .forEach((name, queue) -> {
+                    metrics.gauge("tallyhouse.admission.slots", Tags.of("queue", name), queue, FairQueue::heldSlots);
+                    metrics.gauge("tallyhouse.admission.waiting", Tags.of("queue", name), queue, FairQueue::waiting);
+                });
     }
 
     FairQueue of(Work work) {
         return switch (work) {
             case COMMIT -> commits;
-            case STORE, INGEST -> store;
+            case STORE, INGEST, RESULT -> store;
+            case QUERY, QUERY_STATE -> queries;
             default -> others;
         };
     }
@@ -79,6 +86,7 @@ final class Queues {
         commits.tick();
         others.tick();
         store.tick();
+        queries.tick();
         shards.values().forEach(FairQueue::tick);
     }
 }

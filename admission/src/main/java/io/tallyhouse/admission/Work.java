@@ -18,7 +18,11 @@ public enum Work {
     SIGN_IN(Limit.TOKENS, 1, 0, 0, 1),
     INGEST(Limit.BYTES, 16 << 10, 1, 0, 1.0 / (256 << 10)),
     /** Its bytes are charged as they move. */
-    STORE(Limit.BYTES, 16 << 10, 0, 0, 1.0 / (256 << 10));
+    STORE(Limit.BYTES, 16 << 10, 0, 0, 1.0 / (256 << 10)),
+    QUERY(Limit.QUERIES, 1, 16 << 10, 0, 1),
+    /** It may wait for its query's end, and uses nothing meanwhile. */
+    QUERY_STATE(Limit.READS, 1, 4 << 10, 4 << 10, 1),
+    RESULT(Limit.BYTES, 16 << 10, 0, 1, 1.0 / (256 << 10));
 
     private static final int SMALL_COMMIT_BYTES = 64 << 10;
 
@@ -38,7 +42,7 @@ public enum Work {
 
     /** Whether its reply can be replaced with a refusal, which promises that nothing changed. */
     public boolean onlyReads() {
-        return limit == Limit.READS;
+        return limit == Limit.READS || this == RESULT;
     }
 
     Work sized(long requestBytes) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.queries.QueryMachine;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
@@ -8,6 +9,8 @@ import io.tallyhouse.replication.WritableRows;
 
 /** A catalog shard: hands each request to the machine of its {@link ShardSection}. */
 public record ShardMachine(StateMachine tables, StateMachine home) implements StateMachine {
+    private static final StateMachine QUERIES = new QueryMachine();
+
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
         return machineFor(command).apply(command.substring(1), position, rows);
@@ -22,6 +25,7 @@ public record ShardMachine(StateMachine tables, StateMachine home) implements St
         return switch (ShardSection.of(request)) {
             case TABLES -> tables;
             case HOME -> home;
+            case QUERIES -> QUERIES;
         };
     }
 }

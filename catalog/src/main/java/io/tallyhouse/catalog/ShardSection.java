@@ -3,14 +3,16 @@ package io.tallyhouse.catalog;
 import com.google.protobuf.ByteString;
 
 /**
- * Each shard runs two state machines over one set of rows. A request's first byte says which it is for, and a key's
+ * Each shard runs three state machines over one set of rows. A request's first byte says which it is for, and a key's
  * fifth byte, after the tenant id, says whose row it is.
  */
 public enum ShardSection {
     /** Tables. The fifth byte of its keys is below 0x80. */
     TABLES(1),
     /** Tenants, credentials and names. The fifth byte of its keys is 0x80 or above. */
-    HOME(2);
+    HOME(2),
+    /** SQL queries. The fifth byte of its keys is 0xE0 or above, and their tenant is zero. */
+    QUERIES(3);
 
     private final byte marker;
 

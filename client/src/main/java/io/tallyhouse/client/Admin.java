@@ -86,6 +86,21 @@ public final class Admin {
         rest.send("DELETE", TENANTS.to(name), null, Resend.NEVER);
     }
 
+    /** Every tenant's queries that are queued or running. */
+    public Stream<QueryStatus> openQueries() {
+        return Queries.list(rest, ADMIN.to("queries"));
+    }
+
+    /** Newest first, those that have ended included. */
+    public Stream<QueryStatus> queries(String tenant) {
+        return Queries.list(rest, TENANTS.to(tenant, "queries"));
+    }
+
+    public QueryStatus cancelQuery(String tenant, String queryId) {
+        return Json.as(
+                QueryStatus.class, rest.send("DELETE", TENANTS.to(tenant, "queries", queryId), null, Resend.FREELY));
+    }
+
     public ClusterStatus cluster() {
         return Json.as(ClusterStatus.class, rest.get(ADMIN.to("cluster")));
     }

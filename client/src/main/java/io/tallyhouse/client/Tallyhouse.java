@@ -6,6 +6,7 @@ import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.model.Failure;
 import java.net.URI;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A connection to one cluster, safe to share between threads, as is everything reached through it.
@@ -42,6 +43,11 @@ public final class Tallyhouse implements AutoCloseable {
         return new Tenant(
                 credentials.name(),
                 Rest.withClientCredentials(nodes, urls, credentials.clientId(), credentials.clientSecret()));
+    }
+
+    /** For a caller that gets its tokens elsewhere. The source is asked again when one runs out or is refused. */
+    public Tenant tenant(String name, Supplier<Rest.Token> tokens) {
+        return new Tenant(name, Rest.withTokens(nodes, urls, tokens));
     }
 
     /** Close pins first: this ends their renewal, but does not release them. */

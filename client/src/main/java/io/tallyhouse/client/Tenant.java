@@ -42,6 +42,10 @@ public final class Tenant {
         return Json.as(Usage.class, rest.get(prefix().to("usage")));
     }
 
+    public Queries queries() {
+        return new Queries(rest, prefix().to("queries"), "");
+    }
+
     public void createNamespace(Namespace namespace) {
         var request = CreateNamespaceRequest.builder().withNamespace(namespace).build();
         rest.send("POST", prefix().to("namespaces"), request, Resend.WITH_KEY);

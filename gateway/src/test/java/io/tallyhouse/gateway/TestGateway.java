@@ -8,10 +8,13 @@ import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.CredentialIssuer;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A real gateway on a loopback port, over real shards whose rows and store are in memory. */
 public final class TestGateway implements AutoCloseable {
@@ -79,7 +83,11 @@ public final class TestGateway implements AutoCloseable {
                 backend,
                 new NodeView(cluster, groups, () -> true, cluster::status, () -> "up 1\n"),
                 new Gateway.Secrets(SECRET, ADMIN_TOKEN),
-                more.apply(backend, store),
+                Stream.concat(
+                                Stream.of(new QueryRoutes(
+                                        backend, new NoWorkers(new QueryLedger(groups)), new Paging(SECRET))),
+                                more.apply(backend, store).stream())
+                        .toList(),
                 settings,
                 metrics);
     }

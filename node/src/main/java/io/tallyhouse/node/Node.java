@@ -8,6 +8,7 @@ import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.Housekeeper;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
@@ -22,6 +23,8 @@ import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.gateway.routes.EventRoutes;
+import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
@@ -29,6 +32,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.PortRange;
+import io.tallyhouse.query.service.Queries;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.store.StoreService;
@@ -139,6 +143,7 @@ final class Node implements AutoCloseable {
                 clock,
                 metrics));
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
+        Queries queries = own(new Queries(new QueryLedger(groups), objects, settings));
         Backend backend = new Backend(
                 catalog,
                 home,
@@ -153,6 +158,7 @@ final class Node implements AutoCloseable {
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest),
+                        new QueryRoutes(backend, queries, new Paging(config.secret())),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page)),
                 settings,
                 metrics));

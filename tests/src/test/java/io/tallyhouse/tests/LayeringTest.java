@@ -30,6 +30,7 @@ class LayeringTest {
             entry("gateway", List.of("admission", "replication", "cluster", "catalog", "iceberg")),
             entry("client", List.of()),
             entry("worker", List.of("client")),
+            entry("query", List.of("client", "catalog")),
             entry(
                     "node",
                     List.of(
@@ -42,7 +43,7 @@ class LayeringTest {
                             "iceberg",
                             "gateway",
                             "client",
-                            "worker")),
+                            "worker", "query")),
             entry("bench", List.of("transport", "replication", "cluster", "catalog", "client", "node")));
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.util.UUIDUtil;
@@ -58,6 +59,10 @@ public final class Rest {
         }
         return new Rest(
                 nodes, urls, new Renewing<>(() -> new Token(token, Duration.ofDays(365)), Token::life), Duration.ZERO);
+    }
+
+    public static Rest withTokens(Nodes nodes, List<URI> urls, Supplier<Token> tokens) {
+        return new Rest(nodes, urls, new Renewing<>(tokens, Token::life), Duration.ZERO);
     }
 
     public static Rest withClientCredentials(Nodes nodes, List<URI> urls, String clientId, String clientSecret) {
@@ -102,6 +107,23 @@ public final class Rest {
             case byte[] encoded -> encoded;
             default -> Json.write(body);
         };
+        return Json.read(exchange(method, route, json, resend, key));
+    }
+
+    /** For a reply that is not JSON. */
+    public byte[] getBytes(Route route) {
+        return exchange("GET", route, NO_BODY, Resend.FREELY, UUIDUtil.generateUuidV7());
+    }
+
+    /** The failure that an error's status and type stand for. */
+    public static Failure failure(int status, String type) {
+        return Arrays.stream(Failure.values())
+                .filter(failure -> failure.httpStatus() == status)
+                .min(Comparator.comparing(failure -> !failure.errorType().equals(type)))
+                .orElse(status < 500 ? Failure.INVALID : Failure.UNKNOWN);
+    }
+
+    private byte[] exchange(String method, Route route, byte[] json, Resend resend, UUID key) {
         Token token = tokens.get();
         try {
             return send(method, route, json, resend, key, token);
@@ -141,7 +163,7 @@ public final class Rest {
         return Streams.stream(Iterables.concat(Iterables.transform(pages(route), page -> page.required(field))));
     }
 
-    private JsonNode send(String method, Route route, byte[] json, Resend resend, UUID key, Token token) {
+    private byte[] send(String method, Route route, byte[] json, Resend resend, UUID key, Token token) {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .method(method, BodyPublishers.ofByteArray(json))
                 .header("Authorization", "Bearer " + token.value())
@@ -158,7 +180,7 @@ public final class Rest {
                         node -> request.uri(URI.create(node + route.toString())).build(),
                         Rest::refusal));
         reply.headers().firstValue(LEADER_HEADER).ifPresent(url -> leader = URI.create(url));
-        return Json.read(reply.body());
+        return reply.body();
     }
 
     private static Token fetchToken(Nodes nodes, List<URI> urls, String form) {
@@ -187,10 +209,6 @@ public final class Rest {
         int status = reply.statusCode();
         String type = body.at("/error/type").asText();
         String oauthMessage = body.path("error_description").asText(reply.uri() + " answered " + status);
-        return Arrays.stream(Failure.values())
-                .filter(failure -> failure.httpStatus() == status)
-                .min(Comparator.comparing(failure -> !failure.errorType().equals(type)))
-                .orElse(status < 500 ? Failure.INVALID : Failure.UNKNOWN)
-                .because(body.at("/error/message").asText(oauthMessage));
+        return failure(status, type).because(body.at("/error/message").asText(oauthMessage));
     }
 }

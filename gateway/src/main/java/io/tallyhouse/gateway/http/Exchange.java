@@ -75,7 +75,7 @@ final class Exchange {
     Request request() {
         int question = head.uri().indexOf('?');
         return new Request(
-                client == null ? null : client.tenant(),
+                client,
                 encodedPath,
                 question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
                 head.headers(),

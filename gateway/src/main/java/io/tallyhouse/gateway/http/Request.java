@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -29,19 +30,19 @@ public final class Request {
     private static final int MAX_KEY_CHARS = 128;
     private static final Pattern UUID_FORM = Pattern.compile("[0-9a-fA-F-]{36}");
 
-    private final @Nullable Tenant tenant;
+    private final @Nullable Client client;
     private final Map<String, String> encodedPath;
     private final Map<String, String> query;
     private final HttpHeaders headers;
     private final byte[] body;
 
     Request(
-            @Nullable Tenant tenant,
+            @Nullable Client client,
             Map<String, String> encodedPath,
             Map<String, String> query,
             HttpHeaders headers,
             byte[] body) {
-        this.tenant = tenant;
+        this.client = client;
         this.encodedPath = encodedPath;
         this.query = query;
         this.headers = headers;
@@ -72,8 +73,12 @@ public final class Request {
     }
 
     /** From the token alone. Only a tenant's route has one. */
+    public Client client() {
+        return requireNonNull(client);
+    }
+
     public Tenant tenant() {
-        return requireNonNull(tenant);
+        return client().tenant();
     }
 
     public String path(String parameter) {

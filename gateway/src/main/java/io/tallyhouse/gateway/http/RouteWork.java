@@ -12,6 +12,13 @@ final class RouteWork {
 
     static Work of(HttpMethod method, String template) {
         String last = template.substring(template.lastIndexOf('/') + 1);
+        if (template.contains("/queries")) {
+            return switch (last) {
+                case "rows", "{page}" -> Work.RESULT;
+                case "queries" -> method.equals(HttpMethod.GET) ? Work.LISTING : Work.QUERY;
+                default -> method.equals(HttpMethod.GET) ? Work.QUERY_STATE : Work.QUERY;
+            };
+        }
         if (method.equals(HttpMethod.GET) && last.equals("{table}")) {
             return Work.LOAD;
         }

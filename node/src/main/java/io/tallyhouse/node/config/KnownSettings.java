@@ -9,6 +9,7 @@ import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.s3.S3Settings;
@@ -35,6 +36,7 @@ public final class KnownSettings {
                     GatewaySettings.ALL,
                     IcebergSettings.ALL,
                     IngestSettings.ALL,
+                    QuerySettings.ALL,
                     WorkerSettings.ALL)
             .flatMap(List::stream)
             .distinct()

@@ -1,0 +1,28 @@
+package io.tallyhouse.catalog.queries;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import java.io.IOException;
+import java.util.Optional;
+
+/** What the routes need beyond the {@link QueryLedger}: the parts that know of workers and stored results. */
+public interface QueryService {
+    /** Where a reader is in a result. */
+    record Place(int page, int row) {
+        public static final Place START = new Place(0, 0);
+    }
+
+    QueryLedger ledger();
+
+    Lifetimes lifetimes();
+
+    /** Says that a query has been submitted here, so that this node's worker need not wait to be polling. */
+    void wake();
+
+    /** One page of a finished query's result, as an Arrow IPC stream. */
+    byte[] arrowPage(Query query, int page);
+
+    /** Writes the fields {@code columns} and {@code rows}, and returns the place after them unless it is the end. */
+    Optional<Place> writeRows(Query query, Place from, int limit, JsonGenerator json) throws IOException;
+}

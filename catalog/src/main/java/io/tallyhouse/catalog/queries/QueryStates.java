@@ -1,0 +1,53 @@
+package io.tallyhouse.catalog.queries;
+
+import io.tallyhouse.catalog.queries.proto.Problem;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryOrBuilder;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.LogPosition;
+
+/** What a query's row means. */
+public final class QueryStates {
+    private QueryStates() {}
+
+    public static boolean isOpen(QueryOrBuilder query) {
+        return query.getState() == Query.State.QUEUED || query.getState() == Query.State.RUNNING;
+    }
+
+    public static Problem problem(RequestException failure) {
+        return Problem.newBuilder()
+                .setFailure(failure.failure().name())
+                .setMessage(failure.getMessage())
+                .build();
+    }
+
+    public static RequestException failure(Problem problem) {
+        return Failure.valueOf(problem.getFailure()).because(problem.getMessage());
+    }
+
+    static boolean isHeld(Query query, int attempt) {
+        return query.getState() == Query.State.RUNNING && query.getAttempt() == attempt;
+    }
+
+    static Query.Builder ended(Query query, Query.State state, LogPosition now) {
+        return query.toBuilder()
+                .setState(state)
+                .setEndedMs(now.logTimeMs())
+                .setEndedAtMs(now.wallTimeMs())
+                .setDueMs(now.logTimeMs());
+    }
+
+    static long resultEndMs(Query query) {
+        return query.getEndedMs() + query.getLifetimes().getResultMs();
+    }
+
+    /** An error may quote the statement or a row, so it goes with the result. */
+    static Query.Builder erased(Query query) {
+        Query.Builder erased = query.toBuilder();
+        if (query.hasProblem()) {
+            erased.getProblemBuilder().setMessage("the error's text has expired");
+        }
+        return erased;
+    }
+}

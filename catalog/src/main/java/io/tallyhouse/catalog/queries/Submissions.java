@@ -1,0 +1,58 @@
+package io.tallyhouse.catalog.queries;
+
+import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.Share;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.LogPosition;
+import java.util.Optional;
+
+/** What users do to queries. */
+final class Submissions {
+    private Submissions() {}
+
+    static Query submit(QueryCommand.Submit submit, QueryEdits edits) {
+        int tenant = submit.getId().getTenant();
+        RequestKey key = submit.getKey();
+        LogPosition now = edits.now();
+        Optional<Query> known = edits.read().withKey(tenant, key.getKey());
+        if (known.isPresent()) {
+            if (known.get().getFingerprint() != key.getFingerprint()) {
+                throw Failure.INVALID.because("request key " + key.getKey() + " was used for a different request");
+            }
+            return known.get();
+        }
+        KeyLifetimes.requireRecent(
+                key.getKey(), now.wallTimeMs(), submit.getLifetimes().getKeyMs());
+        Share share = edits.read().share(tenant);
+        if (share.getQueued() + share.getRunning() >= submit.getMaxOpen()) {
+            throw Failure.UNAVAILABLE.because("this tenant is at its limit 'open-queries' of " + submit.getMaxOpen());
+        }
+        long deadlineMs = now.logTimeMs() + submit.getLifetimes().getRunMs();
+        edits.putJob(submit.getId(), submit.getJob());
+        return edits.put(Query.newBuilder()
+                .setId(submit.getId())
+                .setSubmitter(submit.getSubmitter())
+                .setLifetimes(submit.getLifetimes())
+                .setRequestKey(key.getKey())
+                .setFingerprint(key.getFingerprint())
+                .setSubmittedAtMs(now.wallTimeMs())
+                .setDeadlineMs(deadlineMs)
+                .setDueMs(deadlineMs));
+    }
+
+    /** The log orders a cancel and the start of a write, so a query that is reported as cancelled changed nothing. */
+    static Query cancel(QueryId id, QueryEdits edits) {
+        Query query = edits.read().require(id);
+        if (!QueryStates.isOpen(query)) {
+            return query;
+        }
+        if (query.getCommitting()) {
+            throw Failure.CONFLICT.because("the query is committing its write, and can no longer be cancelled");
+        }
+        return edits.put(QueryStates.ended(query, Query.State.CANCELLED, edits.now()));
+    }
+}

@@ -1,0 +1,57 @@
+package io.tallyhouse.catalog.queries;
+
+import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.queries.QueryKeys.Kind;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.QueryReply;
+
+/** The steps after a query's end: release its pins, erase its text and result, and forget it. */
+final class Tidyings {
+    private static final int MAX_CLAIMED = 64;
+    private static final int MAX_CLAIMED_BYTES = 1 << 20;
+
+    private Tidyings() {}
+
+    /** Each is offered again after the lease, unless it is reported done. */
+    static QueryReply.Builder claim(long leaseMs, QueryEdits edits) {
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        long bytes = 0;
+        for (Query query : edits.read().due(Kind.TIDYING, MAX_CLAIMED)) {
+            QueryRecord record = edits.read()
+                    .forWorker(edits.put(query.toBuilder().setDueMs(edits.now().logTimeMs() + leaseMs)));
+            reply.addRecords(record);
+            bytes += record.getSerializedSize();
+            if (bytes > MAX_CLAIMED_BYTES) {
+                break;
+            }
+        }
+        return reply;
+    }
+
+    static void done(QueryCommand.Tidied tidied, QueryEdits edits) {
+        for (QueryCommand.Tidied.Step step : tidied.getStepsList()) {
+            edits.read()
+                    .find(step.getId())
+                    .filter(query -> !QueryStates.isOpen(query) && query.getTidying() == step.getTidying())
+                    .ifPresent(query -> advance(query, edits));
+        }
+    }
+
+    private static void advance(Query query, QueryEdits edits) {
+        QueryId id = query.getId();
+        if (query.getTidying() == Query.Tidying.RELEASE) {
+            edits.putJob(id, edits.read().job(id).toBuilder().clearCheckpoint().build());
+            edits.put(query.toBuilder().setTidying(Query.Tidying.ERASE).setDueMs(QueryStates.resultEndMs(query)));
+        } else {
+            // The row outlasts its request key's promise, so that a resend never runs a write again.
+            edits.deleteJob(id);
+            edits.put(QueryStates.erased(query)
+                    .setTidying(Query.Tidying.FORGET)
+                    .setDueMs(query.getEndedMs()
+                            + KeyLifetimes.keptMs(query.getLifetimes().getKeyMs())));
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.tallyhouse.catalog.queries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.proto.Job;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.QueryReply;
+import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.MemoryGroups;
+import io.tallyhouse.replication.Rows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class QueryLedgerTest {
+    private static final Duration LEASE = Duration.ofSeconds(10);
+    private static final Duration RUN = Duration.ofHours(24);
+    private static final Duration RESULT = Duration.ofMinutes(10);
+    private static final Duration KEY = Duration.ofHours(1);
+
+    private final MemoryGroups groups =
+            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
+    private final QueryLedger ledger = new QueryLedger(groups);
+
+    @Test
+    void theTenantWithTheFewestRunningGoesNext() {
+        List<QueryId> flood = IntStream.range(0, 5).mapToObj(_ -> submit(1)).toList();
+        take(Room.FOR_ANYONE);
+        take(Room.FOR_ANYONE);
+        assertThat(take(Room.FOR_NEWCOMERS)).isEmpty();
+        List<QueryId> late = List.of(submit(2), submit(2), submit(3), submit(2));
+
+        assertThat(take(Room.FOR_NOBODY)).isEmpty();
+        assertThat(IntStream.range(0, 5)
+                        .mapToObj(_ ->
+                                take(Room.FOR_ANYONE).orElseThrow().getQuery().getId()))
+                .containsExactly(late.get(0), late.get(2), late.get(1), flood.get(2), late.get(3));
+    }
+
+    @Test
+    void aSilentWorkersQueryIsRerunFirstFromItsCheckpointAndItsOldHolderIsShutOut() {
+        QueryId id = submit(1);
+        Query first = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        ledger.save(save(first, 2, false));
+        ledger.save(save(first, 1, true));
+        submit(1);
+        groups.advance(LEASE);
+
+        QueryRecord rerun = take(Room.FOR_ANYONE).orElseThrow();
+
+        assertThat(rerun.getQuery().getId()).isEqualTo(id);
+        assertThat(rerun.getQuery().getCommitting()).isFalse();
+        assertThat(rerun.getJob().getCheckpoint().toStringUtf8()).isEqualTo("save 2");
+        assertThat(beat(first).getLostList()).hasSize(1);
+        assertThatThrownBy(() -> ledger.save(save(first, 3, true))).hasMessageContaining("another worker");
+        assertThatThrownBy(() -> finish(first)).hasMessageContaining("another worker");
+        finish(rerun.getQuery());
+        finish(rerun.getQuery());
+        assertThat(state(id)).isEqualTo(Query.State.FINISHED);
+    }
+
+    @Test
+    void ofACancelAndACommitOnlyTheFirstHappens() {
+        submit(1);
+        submit(1);
+        Query cancelled = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        Query committing = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+
+        ledger.cancel(cancelled.getId());
+        ledger.save(save(committing, 1, true));
+
+        assertThatThrownBy(() -> ledger.save(save(cancelled, 1, true))).hasMessageContaining("has ended");
+        assertThatThrownBy(() -> ledger.cancel(committing.getId())).hasMessageContaining("no longer be cancelled");
+        groups.advance(RUN.multipliedBy(2));
+        assertThat(take(Room.FOR_ANYONE).orElseThrow().getQuery().getId()).isEqualTo(committing.getId());
+    }
+
+    @Test
+    void aQueryRunsForADayAndNoLonger() {
+        QueryId running = submit(1);
+        QueryId queued = submit(1);
+        Query held = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        for (long second = 9; second < RUN.toSeconds(); second += 9) {
+            groups.advance(Duration.ofSeconds(9));
+            assertThat(beat(held).getLostList()).isEmpty();
+        }
+        groups.advance(Duration.ofSeconds(9));
+
+        assertThat(beat(held).getLostList()).hasSize(1);
+        assertThat(List.of(state(running), state(queued))).containsOnly(Query.State.FAILED);
+    }
+
+    @Test
+    void textGoesWithTheResultAndTheRestOnceItsKeyHasExpired() {
+        QueryId id = submit(1);
+        Query held = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        ledger.save(save(held, 1, false));
+        ledger.end(QueryCommand.End.newBuilder()
+                .setId(id)
+                .setAttempt(1)
+                .setProblem(QueryStates.problem(Failure.INVALID.because("secret is no number"))));
+        assertThat(tidy()).containsExactly(Query.Tidying.RELEASE);
+        assertThat(tidy()).isEmpty();
+        assertThat(ledger.find(id).toString()).contains("SELECT secret", "secret is no number");
+
+        groups.advance(RESULT);
+        assertThat(ledger.find(id).toString()).doesNotContain("secret");
+        assertThat(tidy()).containsExactly(Query.Tidying.ERASE);
+        assertThat(storedValues()).isNotEmpty().noneMatch(value -> value.contains("secret"));
+
+        groups.advance(KEY);
+        take(Room.FOR_ANYONE);
+        assertThat(storedValues()).isEmpty();
+    }
+
+    private List<String> storedValues() {
+        List<String> values = new ArrayList<>();
+        try (Rows.Cursor cursor = groups.rows(QueryLedger.SHARD).scan(new byte[0], new byte[] {1})) {
+            for (; cursor.valid(); cursor.next()) {
+                values.add(new String(cursor.value(), UTF_8));
+            }
+        }
+        return values;
+    }
+
+    private List<Query.Tidying> tidy() {
+        List<Query> claimed =
+                ledger.claimTidying(LEASE).stream().map(QueryRecord::getQuery).toList();
+        ledger.tidied(claimed);
+        ledger.tidied(claimed);
+        return claimed.stream().map(Query::getTidying).toList();
+    }
+
+    private QueryId submit(int tenant) {
+        groups.advance(Duration.ofMillis(1));
+        String uuid = UUID.randomUUID().toString();
+        return ledger.submit(QueryCommand.Submit.newBuilder()
+                        .setId(QueryId.newBuilder().setTenant(tenant).setUuid(uuid))
+                        .setJob(Job.newBuilder().setSql("SELECT secret"))
+                        .setKey(RequestKey.newBuilder().setKey(uuid))
+                        .setLifetimes(Lifetimes.newBuilder()
+                                .setRunMs(RUN.toMillis())
+                                .setResultMs(RESULT.toMillis())
+                                .setKeyMs(KEY.toMillis()))
+                        .setMaxOpen(100))
+                .getQuery()
+                .getId();
+    }
+
+    private Optional<QueryRecord> take(Room room) {
+        return ledger
+                .beat(QueryCommand.Beat.newBuilder()
+                        .setLeaseMs(LEASE.toMillis())
+                        .setRoom(room))
+                .getRecordsList()
+                .stream()
+                .findFirst();
+    }
+
+    private QueryReply beat(Query held) {
+        QueryCommand.Beat.Builder beat = QueryCommand.Beat.newBuilder().setLeaseMs(LEASE.toMillis());
+        beat.addHeldBuilder().setId(held.getId()).setAttempt(held.getAttempt());
+        return ledger.beat(beat);
+    }
+
+    private void finish(Query held) {
+        ledger.end(QueryCommand.End.newBuilder()
+                .setId(held.getId())
+                .setAttempt(held.getAttempt())
+                .setResult(Result.getDefaultInstance()));
+    }
+
+    private Query.State state(QueryId id) {
+        return ledger.find(id).getQuery().getState();
+    }
+
+    private static QueryCommand.Save.Builder save(Query held, int number, boolean committing) {
+        return QueryCommand.Save.newBuilder()
+                .setId(held.getId())
+                .setAttempt(held.getAttempt())
+                .setNumber(number)
+                .setCheckpoint(ByteString.copyFromUtf8("save " + number))
+                .setCommitting(committing);
+    }
+}

@@ -1,0 +1,50 @@
+package io.tallyhouse.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.model.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query at one moment.
+ *
+ * @param state {@code queued}, {@code running}, {@code finished}, {@code failed} or {@code cancelled}
+ * @param progress from 0 to 1; a rerun starts again from 0
+ * @param sql null once the result has expired
+ * @param attempts how many times a worker has taken it
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record QueryStatus(
+        String queryId,
+        String tenant,
+        String state,
+        double progress,
+        @Nullable String sql,
+        int attempts,
+        @Nullable String worker,
+        long submittedAtMs,
+        @Nullable Long endedAtMs,
+        @Nullable Result result,
+        @Nullable Problem error) {
+    /** @param rowsChanged null if the statement only reads */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Result(
+            long rows, int pages, long bytes, @Nullable Long rowsChanged, long filesRead, long bytesRead) {}
+
+    public record Problem(String message, String type, int code) {}
+
+    public boolean hasEnded() {
+        return endedAtMs != null;
+    }
+
+    /** Throws the query's own failure, or a {@code CONFLICT} if it was cancelled or is still open. */
+    public Result requireResult() {
+        if (error != null) {
+            throw Rest.failure(error.code(), error.type()).because(error.message());
+        }
+        if (result == null) {
+            throw Failure.CONFLICT.because("the query is " + state);
+        }
+        return result;
+    }
+}

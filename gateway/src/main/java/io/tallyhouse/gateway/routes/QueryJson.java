@@ -1,0 +1,68 @@
+package io.tallyhouse.gateway.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.model.Failure;
+import java.util.Locale;
+
+/** A query as the routes show it. */
+final class QueryJson {
+    private QueryJson() {}
+
+    static JsonNode of(QueryRecord record) {
+        Query query = record.getQuery();
+        ObjectNode json = Json.object()
+                .put("query-id", query.getId().getUuid())
+                .put("tenant", query.getSubmitter().getTenantName())
+                .put("state", state(query))
+                .put("progress", query.getProgress())
+                .put("attempts", query.getAttempt())
+                .put("submitted-at-ms", query.getSubmittedAtMs());
+        if (record.hasJob()) {
+            json.put("sql", record.getJob().getSql());
+        }
+        if (query.getAttempt() > 0) {
+            json.put("started-at-ms", query.getStartedAtMs());
+        }
+        if (!query.getWorker().isEmpty()) {
+            json.put("worker", query.getWorker());
+        }
+        if (!QueryStates.isOpen(query)) {
+            json.put("ended-at-ms", query.getEndedAtMs())
+                    .put(
+                            "expires-at-ms",
+                            query.getEndedAtMs() + query.getLifetimes().getResultMs());
+        }
+        if (query.hasResult()) {
+            putResult(query.getResult(), json.putObject("result"));
+        }
+        if (query.hasProblem()) {
+            Failure failure = Failure.valueOf(query.getProblem().getFailure());
+            json.putObject("error")
+                    .put("message", query.getProblem().getMessage())
+                    .put("type", failure.errorType())
+                    .put("code", failure.httpStatus());
+        }
+        return json;
+    }
+
+    static String state(Query query) {
+        return query.getState().name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void putResult(Result result, ObjectNode json) {
+        json.put("rows", result.getRows())
+                .put("pages", result.getPages())
+                .put("bytes", result.getBytes())
+                .put("files-read", result.getFilesRead())
+                .put("bytes-read", result.getBytesRead());
+        if (result.hasRowsChanged()) {
+            json.put("rows-changed", result.getRowsChanged());
+        }
+    }
+}

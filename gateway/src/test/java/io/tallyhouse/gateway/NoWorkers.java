@@ -1,0 +1,34 @@
+package io.tallyhouse.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryService;
+import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import java.util.Optional;
+
+/** Queries are queued for real, and nobody runs them. */
+record NoWorkers(QueryLedger ledger) implements QueryService {
+    @Override
+    public Lifetimes lifetimes() {
+        return Lifetimes.newBuilder()
+                .setRunMs(60_000)
+                .setResultMs(60_000)
+                .setKeyMs(3_600_000)
+                .build();
+    }
+
+    @Override
+    public void wake() {}
+
+    @Override
+    public byte[] arrowPage(Query query, int page) {
+        throw new AssertionError("no query finishes");
+    }
+
+    @Override
+    public Optional<Place> writeRows(Query query, Place from, int limit, JsonGenerator json) {
+        throw new AssertionError("no query finishes");
+    }
+}

@@ -1,0 +1,100 @@
+package io.tallyhouse.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class QueryRoutesTest {
+    private final TestGateway gateway = new TestGateway(Map.of("limit.open-queries", "3"));
+    private final TestTenant acme = gateway.tenant("acme");
+    private final String queries = acme.prefix + "/queries";
+
+    @AfterEach
+    void stop() {
+        gateway.close();
+    }
+
+    @Test
+    void aResendGetsTheSameQueryAndAnotherBodyIsRefused() {
+        JsonNode first =
+                acme.caller.keyed("k").post(queries, "{'sql':'SELECT 1'}").ok();
+
+        assertThat(first.get("state").asText()).isEqualTo("queued");
+        assertThat(acme.caller.keyed("k").post(queries, "{'sql':'SELECT 1'}").ok())
+                .isEqualTo(first);
+        acme.caller.keyed("k").post(queries, "{'sql':'SELECT 2'}").refused(400, "different request");
+        assertThat(acme.caller.get(queries).ok().get("queries")).containsExactly(first);
+    }
+
+    @Test
+    void badStatementsAreRefusedBeforeTheyAreQueued() {
+        acme.caller.post(queries, "{}").refused(400, "sql is missing");
+        acme.caller.post(queries, "{'sql':' '}").refused(400, "sql is empty");
+        acme.caller.post(queries, "{'sql':'x','namspace':'a'}").refused(400, "unknown field namspace");
+        acme.caller.post(queries + "?wait-ms=soon", "{'sql':'x'}").refused(400, "wait-ms");
+        acme.caller.post(queries, "{'sql':'%s'}".formatted("x".repeat(300_000))).refused(413, "256 KiB");
+
+        assertThat(acme.caller.get(queries).ok().get("queries")).isEmpty();
+    }
+
+    @Test
+    void theLimitCountsOnlyATenantsOwnOpenQueries() {
+        String first = submit(acme);
+        submit(acme);
+        submit(acme);
+
+        acme.caller.post(queries, "{'sql':'SELECT 1'}").refused(429, "'open-queries' of 3");
+        submit(gateway.tenant("other"));
+        assertThat(acme.caller
+                        .send("DELETE", queries + "/" + first, "")
+                        .ok()
+                        .get("state")
+                        .asText())
+                .isEqualTo("cancelled");
+        submit(acme);
+        acme.caller.get(queries + "/" + first + "/rows").refused(409, "cancelled");
+    }
+
+    @Test
+    void onlyItsTenantAndTheOperatorReachAQuery() {
+        TestTenant other = gateway.tenant("other");
+        String id = submit(acme);
+        String othersId = submit(other);
+
+        other.caller.get(other.prefix + "/queries/" + id).refused(404, "no such query");
+        other.caller.get(other.prefix + "/queries/" + id + "/rows").refused(404, "no such query");
+        other.caller.send("DELETE", other.prefix + "/queries/" + id, "").refused(404, "no such query");
+        assertThat(listed(other.caller, other.prefix + "/queries")).containsExactly(othersId);
+        assertThat(listed(gateway.operator(), "/admin/v1/queries")).containsExactly(id, othersId);
+
+        gateway.operator()
+                .send("DELETE", "/admin/v1/tenants/acme/queries/" + id, "")
+                .ok();
+        assertThat(listed(gateway.operator(), "/admin/v1/queries")).containsExactly(othersId);
+        assertThat(listed(gateway.operator(), "/admin/v1/tenants/acme/queries")).containsExactly(id);
+    }
+
+    private static List<String> listed(Caller caller, String path) {
+        List<String> ids = new ArrayList<>();
+        String token = "";
+        do {
+            JsonNode page = caller.get(path + "?pageSize=1&pageToken=" + token).ok();
+            ids.addAll(page.findValuesAsText("query-id"));
+            token = page.path("next-page-token").asText();
+        } while (!token.isEmpty());
+        return ids;
+    }
+
+    private static String submit(TestTenant tenant) {
+        return tenant.caller
+                .post(tenant.prefix + "/queries", "{'sql':'SELECT 1'}")
+                .ok()
+                .get("query-id")
+                .asText();
+    }
+}

@@ -1,0 +1,130 @@
+package io.tallyhouse.query.results;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.model.Failure;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.arrow.flatbuf.DictionaryBatch;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
+
+/** Cuts an Arrow IPC stream between its messages, without decoding them, into pages that are each a whole stream. */
+public final class PageWriter extends OutputStream {
+    private static final int PAGE_BYTES = 512 << 10;
+    private static final int MAX_MESSAGE_BYTES = 32 << 20;
+    /** A continuation marker, and the length of the message's metadata, which is zero at the end of the stream. */
+    private static final int PREFIX_BYTES = 8;
+
+    private static final ByteString END = ByteString.fromHex("ffffffff00000000");
+
+    private final Result.Builder result;
+    private final long maxBytes;
+    private final BiConsumer<Integer, ByteString> store;
+    private final Map<Long, ByteString> dictionaries = new LinkedHashMap<>();
+    private ByteString schema = ByteString.empty();
+    private ByteString page = ByteString.empty();
+    private ByteString unparsed = ByteString.empty();
+    private long neededBytes = PREFIX_BYTES;
+
+    PageWriter(String run, long maxBytes, BiConsumer<Integer, ByteString> store) {
+        this.result = Result.newBuilder().setRun(run);
+        this.maxBytes = maxBytes;
+        this.store = store;
+    }
+
+    @Override
+    public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        unparsed = unparsed.concat(ByteString.copyFrom(bytes, offset, length));
+        while (unparsed.size() >= neededBytes) {
+            parse();
+        }
+    }
+
+    /** Stores the last page. A result with no rows has one too, for its columns; one with no columns has none. */
+    public Result.Builder finish() {
+        if (!unparsed.isEmpty()) {
+            throw Failure.UNAVAILABLE.because("the result was cut short");
+        }
+        if (page.isEmpty() && result.getPages() == 0) {
+            page = schema;
+        }
+        if (!page.isEmpty()) {
+            storePage();
+        }
+        return result;
+    }
+
+    private void parse() {
+        long metadataBytes =
+                Integer.toUnsignedLong(littleEndian(0, PREFIX_BYTES).getInt(Integer.BYTES));
+        if (metadataBytes == 0) {
+            take(PREFIX_BYTES);
+        } else if (has(PREFIX_BYTES + metadataBytes)) {
+            Message message = Message.getRootAsMessage(littleEndian(PREFIX_BYTES, (int) metadataBytes));
+            if (has(PREFIX_BYTES + metadataBytes + Math.clamp(message.bodyLength(), 0, MAX_MESSAGE_BYTES))) {
+                add(message, take((int) neededBytes));
+            }
+        }
+    }
+
+    private void add(Message message, ByteString bytes) {
+        if (message.headerType() == MessageHeader.Schema) {
+            schema = bytes;
+            return;
+        }
+        if (page.isEmpty()) {
+            page = schema.concat(ByteString.copyFrom(dictionaries.values()));
+        }
+        page = page.concat(bytes);
+        if (message.headerType() == MessageHeader.DictionaryBatch) {
+            dictionaries.put(((DictionaryBatch) message.header(new DictionaryBatch())).id(), bytes);
+        } else {
+            result.setRows(result.getRows() + ((RecordBatch) message.header(new RecordBatch())).length());
+        }
+        if (result.getBytes() + page.size() > maxBytes) {
+            throw Failure.TOO_LARGE.because(
+                    "the result is over %d bytes; write it to a table with CREATE TABLE AS".formatted(maxBytes));
+        }
+        if (page.size() >= PAGE_BYTES) {
+            storePage();
+        }
+    }
+
+    private void storePage() {
+        store.accept(result.getPages(), page.concat(END));
+        result.setPages(result.getPages() + 1).setBytes(result.getBytes() + page.size());
+        page = ByteString.empty();
+    }
+
+    private boolean has(long bytes) {
+        if (bytes > MAX_MESSAGE_BYTES) {
+            throw Failure.TOO_LARGE.because(
+                    "a batch of the result's rows is over %d MiB".formatted(MAX_MESSAGE_BYTES >> 20));
+        }
+        neededBytes = bytes;
+        return unparsed.size() >= bytes;
+    }
+
+    private ByteString take(int bytes) {
+        ByteString taken = unparsed.substring(0, bytes);
+        unparsed = unparsed.substring(bytes);
+        neededBytes = PREFIX_BYTES;
+        return taken;
+    }
+
+    private ByteBuffer littleEndian(int offset, int length) {
+        return ByteBuffer.wrap(unparsed.substring(offset, offset + length).toByteArray())
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

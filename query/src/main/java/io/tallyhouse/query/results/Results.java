@@ -1,0 +1,68 @@
+package io.tallyhouse.query.results;
+
+import com.google.common.base.Splitter;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Queries' results in the object store, as {@code results/QUERY.TENANT/RUN/PAGE}. No table has that location, so no
+ * storage credential reaches them. A query's id starts with its time, so the oldest are listed first.
+ */
+public record Results(ObjectStore store, long maxBytes) {
+    private static final String ROOT = "results/";
+    private static final int LISTED = 1000;
+
+    /** Each has its own directory, so that a worker that has lost its query cannot spoil its successor's result. */
+    public PageWriter writer(QueryId id) {
+        String run = UUID.randomUUID().toString();
+        return new PageWriter(run, maxBytes, (page, bytes) -> store.put(key(id, run, page), bytes.newInput()));
+    }
+
+    public byte[] read(Query query, int page) {
+        StoredObject object = store.stat(key(query.getId(), query.getResult().getRun(), page))
+                .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
+        try (InputStream content = store.read(object, 0, object.size())) {
+            return content.readAllBytes();
+        } catch (IOException failed) {
+            throw Failure.UNAVAILABLE.because("the result cannot be read now", failed);
+        }
+    }
+
+    /** Deletes the pages of all of the query's runs. */
+    public void erase(QueryId id) {
+        List<StoredObject> pages = store.list(directory(id), "", LISTED);
+        while (!pages.isEmpty()) {
+            store.deleteAll(pages.stream().map(StoredObject::version).toList());
+            pages = store.list(directory(id), pages.getLast().key(), LISTED);
+        }
+    }
+
+    /** Some of the queries that have pages and were submitted before this time. */
+    public List<QueryId> submittedBefore(Instant time) {
+        return store.list(ROOT, "", LISTED).stream()
+                .map(page -> Splitter.onPattern("[/.]").splitToList(page.key()))
+                .map(parts -> QueryId.newBuilder()
+                        .setUuid(parts.get(1))
+                        .setTenant(Integer.parseInt(parts.get(2)))
+                        .build())
+                .distinct()
+                .filter(id -> UUID.fromString(id.getUuid()).getMostSignificantBits() >>> 16 < time.toEpochMilli())
+                .toList();
+    }
+
+    private static String key(QueryId id, String run, int page) {
+        return directory(id) + run + "/" + page;
+    }
+
+    private static String directory(QueryId id) {
+        return ROOT + id.getUuid() + "." + id.getTenant() + "/";
+    }
+}

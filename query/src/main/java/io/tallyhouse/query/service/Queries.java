@@ -1,0 +1,88 @@
+package io.tallyhouse.query.service;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryService;
+import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.query.engine.Engine;
+import io.tallyhouse.query.results.JsonRows;
+import io.tallyhouse.query.results.Results;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+
+/** One node's part in queries. Every node reads results, and one with a worker also runs and tidies queries. */
+public final class Queries implements QueryService, AutoCloseable {
+    private final QueryLedger ledger;
+    private final Results results;
+    private final Settings settings;
+    private final Lifetimes lifetimes;
+    private final BufferAllocator memory = new RootAllocator();
+    private volatile Optional<Worker> worker = Optional.empty();
+
+    public Queries(QueryLedger ledger, ObjectStore store, Settings settings) {
+        this.ledger = ledger;
+        this.results = new Results(store, settings.get(QuerySettings.MAX_RESULT_BYTES));
+        this.settings = settings;
+        this.lifetimes = Lifetimes.newBuilder()
+                .setRunMs(settings.get(QuerySettings.MAX_RUN).toMillis())
+                .setResultMs(settings.get(QuerySettings.RESULT_LIFETIME).toMillis())
+                .setKeyMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
+                .build();
+    }
+
+    /** @param accepting false while the node should take no new query */
+    public void startWorker(
+            String node, Engine engine, Submitters submitters, BooleanSupplier accepting, MeterRegistry metrics) {
+        Workshop workshop = new Workshop(ledger, engine, submitters, results, metrics);
+        Tidier tidier = new Tidier(workshop, lifetimes, InstantSource.system());
+        worker = Optional.of(Worker.start(node, workshop, tidier, accepting, settings));
+    }
+
+    public int runningHere() {
+        return worker.map(Worker::running).orElse(0);
+    }
+
+    @Override
+    public QueryLedger ledger() {
+        return ledger;
+    }
+
+    @Override
+    public Lifetimes lifetimes() {
+        return lifetimes;
+    }
+
+    @Override
+    public void wake() {
+        worker.ifPresent(Worker::wake);
+    }
+
+    @Override
+    public byte[] arrowPage(Query query, int page) {
+        return results.read(query, page);
+    }
+
+    @Override
+    public Optional<Place> writeRows(Query query, Place from, int limit, JsonGenerator json) throws IOException {
+        boolean more = JsonRows.write(results.read(query, from.page()), from.row(), limit, memory, json);
+        return more
+                ? Optional.of(new Place(from.page(), from.row() + limit))
+                : Optional.of(new Place(from.page() + 1, 0))
+                        .filter(next -> next.page() < query.getResult().getPages());
+    }
+
+    @Override
+    public void close() {
+        worker.ifPresent(Worker::close);
+    }
+}

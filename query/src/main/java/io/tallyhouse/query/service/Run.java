@@ -1,0 +1,216 @@
+package io.tallyhouse.query.service;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Timer;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.proto.Job;
+import io.tallyhouse.catalog.queries.proto.Problem;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.Outcome;
+import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.query.results.PageWriter;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One worker's hold on one query. It tries the statement until that has an outcome, or the hold is lost. */
+final class Run {
+    private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+    /** About six minutes of pauses. Without an end, a statement that kills its process would do so for a day. */
+    private static final int MAX_TRIES = 20;
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+    private static final int MAX_MESSAGE_CHARS = 4000;
+
+    private final Query query;
+    private final Job job;
+    private final Workshop workshop;
+    private final AtomicBoolean abandoned = new AtomicBoolean();
+    private volatile double progress;
+    private volatile boolean committing;
+    private volatile ByteString checkpoint;
+    private long saves;
+    private boolean othersWaiting;
+
+    Run(QueryRecord claimed, Workshop workshop) {
+        this.query = claimed.getQuery();
+        this.job = claimed.getJob();
+        this.workshop = workshop;
+        this.committing = query.getCommitting();
+        this.checkpoint = job.getCheckpoint();
+        this.saves = job.getSaves();
+    }
+
+    QueryCommand.Beat.Held held() {
+        return QueryCommand.Beat.Held.newBuilder()
+                .setId(query.getId())
+                .setAttempt(query.getAttempt())
+                .setProgress(progress)
+                .build();
+    }
+
+    boolean isSameAttempt(QueryCommand.Beat.Held held) {
+        return held.getId().equals(query.getId()) && held.getAttempt() == query.getAttempt();
+    }
+
+    /** Whether this is news. */
+    boolean abandon() {
+        return !abandoned.getAndSet(true);
+    }
+
+    boolean leftOthersWaiting() {
+        return othersWaiting;
+    }
+
+    void toEnd() {
+        Timer.Sample started = Timer.start(workshop.metrics());
+        String outcome = "lost";
+        try {
+            QueryCommand.End.Builder end = outcome().setId(query.getId()).setAttempt(query.getAttempt());
+            persist(() -> othersWaiting = workshop.ledger().end(end));
+            outcome = end.hasResult() ? "finished" : "failed";
+        } catch (InterruptedException | RequestException lost) {
+            LOG.debug("query {} is no longer this worker's", query.getId().getUuid());
+        } finally {
+            started.stop(workshop.metrics().timer("tallyhouse.queries", "outcome", outcome));
+        }
+    }
+
+    private QueryCommand.End.Builder outcome() throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            RequestException failure;
+            try {
+                return QueryCommand.End.newBuilder().setResult(tryOnce());
+            } catch (RequestException failed) {
+                failure = failed;
+            } catch (RuntimeException bug) {
+                if (!abandoned.get()) {
+                    LOG.error("query {} failed", query.getId().getUuid(), bug);
+                }
+                failure = Failure.UNKNOWN.because("the worker failed; its log has the cause", bug);
+            }
+            // The interrupt may have surfaced as any failure, which must not become the query's.
+            requireHeld();
+            if (!Workshop.mayPass(failure) || (tries >= MAX_TRIES && !committing)) {
+                return QueryCommand.End.newBuilder().setProblem(problem(failure));
+            }
+            Thread.sleep(pause(tries));
+        }
+    }
+
+    private Result tryOnce() throws InterruptedException {
+        PageWriter pages = workshop.results().writer(query.getId());
+        Statement statement = new Statement(
+                UUID.fromString(query.getId().getUuid()),
+                Integer.toString(query.getId().getTenant()),
+                job.getSql(),
+                job.getNamespace(),
+                false,
+                job.getDescribeOnly());
+        Outcome outcome = workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
+        Result.Builder result = pages.finish().setFilesRead(outcome.filesRead()).setBytesRead(outcome.bytesRead());
+        if (!outcome.isQuery()) {
+            result.setRowsChanged(outcome.rows());
+        }
+        return result.build();
+    }
+
+    private Problem problem(RequestException failure) {
+        String message = Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE_CHARS, "...");
+        boolean lostItsRights = failure.failure() == Failure.UNAUTHENTICATED || failure.failure() == Failure.FORBIDDEN;
+        if (committing && lostItsRights) {
+            return QueryStates.problem(Failure.UNKNOWN.because("the write may or may not have landed: " + message));
+        }
+        return QueryStates.problem(
+                (Workshop.mayPass(failure) ? Failure.UNAVAILABLE : failure.failure()).because(message));
+    }
+
+    /** Repeats a command until the ledger has answered it. */
+    private void persist(Runnable command) throws InterruptedException {
+        while (true) {
+            try {
+                command.run();
+                return;
+            } catch (RequestException failure) {
+                if (!Workshop.mayPass(failure)) {
+                    abandon();
+                    throw failure;
+                }
+            }
+            requireHeld();
+            Thread.sleep(FIRST_PAUSE);
+        }
+    }
+
+    private void requireHeld() throws InterruptedException {
+        if (abandoned.get()) {
+            throw new InterruptedException();
+        }
+    }
+
+    private static Duration pause(int tries) {
+        return Comparators.min(FIRST_PAUSE.multipliedBy(1L << Math.min(tries - 1, MAX_TRIES)), LONGEST_PAUSE);
+    }
+
+    private final class Try implements Attempt {
+        private final OutputStream results;
+
+        Try(OutputStream results) {
+            this.results = results;
+        }
+
+        @Override
+        public ByteString checkpoint() {
+            return checkpoint;
+        }
+
+        @Override
+        public void save(ByteString saved) {
+            save(saved, false);
+        }
+
+        @Override
+        public void saveBeforeCommit(ByteString saved) {
+            save(saved, true);
+        }
+
+        @Override
+        public void progress(double fraction) {
+            progress = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
+        }
+
+        @Override
+        public OutputStream results() {
+            return results;
+        }
+
+        private void save(ByteString saved, boolean beforeCommit) {
+            QueryCommand.Save.Builder save = QueryCommand.Save.newBuilder()
+                    .setId(query.getId())
+                    .setAttempt(query.getAttempt())
+                    .setNumber(++saves)
+                    .setCheckpoint(saved)
+                    .setCommitting(beforeCommit);
+            try {
+                persist(() -> workshop.ledger().save(save));
+            } catch (InterruptedException stopped) {
+                Thread.currentThread().interrupt();
+                throw Failure.UNAVAILABLE.because("the worker has given up the query", stopped);
+            }
+            checkpoint = saved;
+            committing = beforeCommit;
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package io.tallyhouse.query.service;
+
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.client.Tenant;
+
+/** Gives a worker the rights of whoever submitted a query, and no others. */
+public interface Submitters {
+    Tenant actingFor(Query query);
+}

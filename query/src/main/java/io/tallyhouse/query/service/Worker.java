@@ -1,0 +1,152 @@
+package io.tallyhouse.query.service;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.QueryReply;
+import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes queries while it has free slots, and keeps up their leases. The ledger chooses whose turn it is. */
+final class Worker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final Duration POLL = Duration.ofMillis(100);
+    /** It carries progress one way and cancellations the other. */
+    private static final Duration BEAT = Duration.ofMillis(300);
+
+    private final String node;
+    private final Workshop workshop;
+    private final Tidier tidier;
+    private final BooleanSupplier accepting;
+    private final int slots;
+    private final Duration lease;
+    private final Map<Run, Thread> runs = new ConcurrentHashMap<>();
+    private final Semaphore wakeUps = new Semaphore(0);
+    private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
+    private long nextBeatNanos = System.nanoTime();
+
+    private Worker(String node, Workshop workshop, Tidier tidier, BooleanSupplier accepting, Settings settings) {
+        this.node = node;
+        this.workshop = workshop;
+        this.tidier = tidier;
+        this.accepting = accepting;
+        this.slots = settings.get(QuerySettings.SLOTS);
+        this.lease = settings.get(QuerySettings.LEASE);
+    }
+
+    static Worker start(String node, Workshop workshop, Tidier tidier, BooleanSupplier accepting, Settings settings) {
+        Worker worker = new Worker(node, workshop, tidier, accepting, settings);
+        workshop.metrics().gauge("tallyhouse.queries.running", worker, Worker::running);
+        worker.thread.start();
+        return worker;
+    }
+
+    int running() {
+        return runs.size();
+    }
+
+    /** A worker that is half full leaves the query to whichever polls first, which spreads the load. */
+    void wake() {
+        if (running() * 2 < slots) {
+            wakeUps.release();
+        }
+    }
+
+    /** Its queries are rerun elsewhere once their leases end. */
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+        runs.forEach(Worker::stop);
+        tidier.close();
+    }
+
+    private void serve() {
+        try {
+            while (true) {
+                boolean woken = wakeUps.tryAcquire(POLL.toNanos(), TimeUnit.NANOSECONDS);
+                wakeUps.drainPermits();
+                try {
+                    step(woken);
+                } catch (RequestException unreachable) {
+                    LOG.debug("cannot reach the queries' shard: {}", unreachable.getMessage());
+                } catch (RuntimeException bug) {
+                    LOG.error("cannot schedule queries", bug);
+                }
+            }
+        } catch (InterruptedException _) {
+            LOG.debug("the worker for queries has stopped");
+        }
+    }
+
+    private void step(boolean woken) {
+        boolean mustBeat = woken || (!runs.isEmpty() && System.nanoTime() - nextBeatNanos >= 0);
+        if (!mustBeat) {
+            QueryReply due = workshop.ledger().due(room());
+            tidier.poke(due.getTidyingDue());
+            mustBeat = due.getBeatDue();
+        }
+        if (mustBeat) {
+            beat();
+        }
+    }
+
+    private void beat() {
+        nextBeatNanos = System.nanoTime() + BEAT.toNanos();
+        QueryCommand.Beat.Builder beat = QueryCommand.Beat.newBuilder()
+                .setWorker(node)
+                .setLeaseMs(lease.toMillis())
+                .setRoom(room());
+        runs.keySet().forEach(run -> beat.addHeld(run.held()));
+        QueryReply reply = workshop.ledger().beat(beat);
+        tidier.poke(reply.getTidyingDue());
+        runs.forEach((run, running) -> {
+            if (reply.getLostList().stream().anyMatch(run::isSameAttempt)) {
+                stop(run, running);
+            }
+        });
+        reply.getRecordsList().forEach(this::start);
+        if (reply.getBeatDue()) {
+            wake();
+        }
+    }
+
+    private void start(QueryRecord claimed) {
+        Run run = new Run(claimed, workshop);
+        // A platform thread, because the engine copies whole files and results on it.
+        Thread running = Thread.ofPlatform().name("query").daemon().unstarted(() -> {
+            try {
+                run.toEnd();
+            } finally {
+                runs.remove(run);
+                wakeUps.release(run.leftOthersWaiting() ? 1 : 0);
+            }
+        });
+        runs.put(run, running);
+        running.start();
+    }
+
+    private static void stop(Run run, Thread running) {
+        if (run.abandon()) {
+            running.interrupt();
+        }
+    }
+
+    /** No query is preempted, so some slots are kept from tenants that already have one. */
+    private Room room() {
+        int free = accepting.getAsBoolean() ? slots - running() : 0;
+        if (free <= 0) {
+            return Room.FOR_NOBODY;
+        }
+        return free > (slots + 2) / 4 ? Room.FOR_ANYONE : Room.FOR_NEWCOMERS;
+    }
+}
