@@ -9,6 +9,7 @@ import io.tallyhouse.replication.route.ReplicaControl;
 import io.tallyhouse.replication.route.Router;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +44,7 @@ public final class ReplicationService implements AutoCloseable {
                 transport,
                 settings,
                 metrics,
-                new SystemPlatform(settings, InstantSource.system()),
+                new SystemPlatform(settings, InstantSource.system(), transport.threadOf(Service.RAFT)),
                 new RocksTuning(settings));
     }
 

@@ -8,18 +8,22 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.transport.wire.Greeting;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The end of a connection that takes a peer's messages and calls, and writes the replies. */
 final class AcceptedConnection extends Connection {
+    private final IoThreads threads;
     private final Handshake handshake;
     private final Handlers handlers;
     private final Consumer<String> onPeerSeen;
     private String peer = "";
     private Service service = Service.CLUSTER;
 
-    AcceptedConnection(EventLoop thread, Handshake handshake, Handlers handlers, Consumer<String> onPeerSeen) {
+    AcceptedConnection(
+            EventLoop thread, IoThreads threads, Handshake handshake, Handlers handlers, Consumer<String> onPeerSeen) {
         super(thread);
+        this.threads = threads;
         this.handshake = handshake;
         this.handlers = handlers;
         this.onPeerSeen = onPeerSeen;
@@ -41,9 +45,14 @@ final class AcceptedConnection extends Connection {
             writeNow(channel, Frame.failure(0, Failure.UNAUTHENTICATED.because(String.valueOf(refusal.getMessage()))));
             throw refusal;
         }
-        writeNow(channel, new Frame(Frame.Kind.HANDSHAKE, 0, handshake.welcome()));
+        enqueue(new Frame(Frame.Kind.HANDSHAKE, 0, handshake.welcome()));
         onPeerSeen.accept(peer);
         return true;
+    }
+
+    @Override
+    Optional<EventLoop> reservedThread() {
+        return threads.reservedFor(service);
     }
 
     @Override

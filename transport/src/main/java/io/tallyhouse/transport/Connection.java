@@ -12,6 +12,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     // A machine that loses power closes nothing, and TCP backs off for minutes across a partition.
     private static final long SILENCE_LIMIT_MS = 5_000;
 
-    private final EventLoop thread;
     private final FrameParser parser = new FrameParser();
     private final Outbox outbox = new Outbox();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
-    private @Nullable Channel authenticatedChannel;
+    private volatile EventLoop thread;
+    private volatile @Nullable Channel authenticatedChannel;
 
     Connection(EventLoop thread) {
         this.thread = thread;
@@ -36,6 +37,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     abstract boolean continueHandshake(Channel channel, Frame frame) throws IOException;
 
     abstract void receive(Frame frame) throws IOException;
+
+    /** The thread to move to once the peer is authenticated, if this one will not do. */
+    Optional<EventLoop> reservedThread() {
+        return Optional.empty();
+    }
 
     /** The last word on whether a queued frame is written. */
     boolean beforeWriting(Frame frame) {
@@ -79,7 +85,6 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        context.pipeline().addFirst(new IdleStateHandler(SILENCE_LIMIT_MS, HEARTBEAT_MS, 0, MILLISECONDS));
         var _ = thread.schedule(() -> expectAuthenticated(context), SILENCE_LIMIT_MS, MILLISECONDS);
     }
 
@@ -102,10 +107,24 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                     receive(frame);
                 }
             } else if (continueHandshake(context.channel(), frame)) {
-                authenticatedChannel = context.channel();
-                scheduleDrain();
+                reservedThread()
+                        .ifPresentOrElse(home -> moveTo(home, context.channel()), () -> open(context.channel()));
             }
         }
+    }
+
+    /** Nothing is in flight: the peer waits for our last frame of the handshake, which is still in the outbox. */
+    private void moveTo(EventLoop home, Channel channel) {
+        var _ = channel.deregister().addListener(_ -> {
+            thread = home;
+            var _ = home.register(channel).addListener(_ -> open(channel));
+        });
+    }
+
+    private void open(Channel channel) {
+        channel.pipeline().addFirst(new IdleStateHandler(SILENCE_LIMIT_MS, HEARTBEAT_MS, 0, MILLISECONDS));
+        authenticatedChannel = channel;
+        scheduleDrain();
     }
 
     @Override
@@ -117,7 +136,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle && isAuthenticated()) {
+        if (event instanceof IdleStateEvent idle) {
             if (idle.state() == IdleState.READER_IDLE) {
                 exceptionCaught(context, new SocketTimeoutException("silent for " + SILENCE_LIMIT_MS + " ms"));
             } else {

@@ -15,7 +15,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The transport's event loops, and sockets that run on them. */
 final class IoThreads implements AutoCloseable {
@@ -23,13 +26,17 @@ final class IoThreads implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6),
-            new DefaultThreadFactory("transport", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final EventLoopGroup group =
+            threads("transport", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6));
+    private final EventLoopGroup raft = threads("raft", 1);
 
     EventLoop next() {
         return group.next();
+    }
+
+    /** All Raft connections share one thread, which can then run the protocol too, with no hand-over. */
+    Optional<EventLoop> reservedFor(Service service) {
+        return service == Service.RAFT ? Optional.of(raft.next()) : Optional.empty();
     }
 
     Bootstrap dialler(EventLoop thread) {
@@ -53,6 +60,16 @@ final class IoThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        var _ = group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        Stream.of(group, raft)
+                .map(threads -> threads.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+                .toList()
+                .forEach(Future::awaitUninterruptibly);
+    }
+
+    private static EventLoopGroup threads(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(
+                count,
+                new DefaultThreadFactory(name, true),
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 }

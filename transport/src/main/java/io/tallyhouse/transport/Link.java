@@ -39,7 +39,7 @@ final class Link {
         this.address = address;
         this.service = service;
         this.handshakes = handshakes;
-        this.thread = threads.next();
+        this.thread = threads.reservedFor(service).orElseGet(threads::next);
         this.bootstrap = threads.dialler(thread);
         // The peer is not yet known to be down, so messages may wait for the first attempt.
         DialledConnection first = newConnection();

@@ -11,10 +11,12 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
 
 /** The transport over TCP. Each node dials every peer once for each service, and is answered on that connection. */
@@ -129,7 +131,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public Optional<ScheduledExecutorService> threadOf(Service service) {
+        return threads.reservedFor(service).map(thread -> thread);
+    }
+
+    @Override
     public void close() {
+        listener.close().awaitUninterruptibly();
         setPeers(Map.of());
         threads.close();
     }
@@ -151,6 +159,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         channel.pipeline()
                 .addLast(new AcceptedConnection(
                         channel.eventLoop(),
+                        threads,
                         new Handshake(self, secret),
                         handlers,
                         node -> linksTo(node).values().forEach(Link::peerSeen)));

@@ -2,7 +2,9 @@ package io.tallyhouse.transport;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
 
 /**
@@ -38,4 +40,9 @@ public interface Transport {
 
     /** False from when the connection to a node breaks until it is made again. A hint: a paused node looks fine for seconds. */
     boolean isConnected(String node);
+
+    /** The thread that all of a service's connections share, if it has one. Sending from it wakes no other. */
+    default Optional<ScheduledExecutorService> threadOf(Service service) {
+        return Optional.empty();
+    }
 }

@@ -5,13 +5,16 @@ import io.tallyhouse.replication.ReplicationSettings;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +26,10 @@ public final class SystemPlatform implements Platform {
     private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
     private static final int DISK_THREADS = 8;
 
-    private final ThreadLoop loop = new ThreadLoop(threads("group-loop"));
+    /** Its thread starts only if it is used. */
+    private final ScheduledExecutorService ownLoopThread = Executors.newSingleThreadScheduledExecutor(threads("raft"));
+
+    private final ThreadLoop loop;
     private final ExecutorService logWriter = pool("log-writer", 1);
     private final ExecutorService disk = pool("replica-disk", DISK_THREADS);
     private final ExecutorService appliers;
@@ -33,6 +39,12 @@ public final class SystemPlatform implements Platform {
     private final InstantSource wallClock;
 
     public SystemPlatform(Settings settings, InstantSource wallClock) {
+        this(settings, wallClock, Optional.empty());
+    }
+
+    /** @param raftThread the thread of the Raft connections, which then runs the groups too */
+    public SystemPlatform(Settings settings, InstantSource wallClock, Optional<ScheduledExecutorService> raftThread) {
+        this.loop = new ThreadLoop(raftThread.orElse(ownLoopThread));
         // A thread that is busier is woken less often, and finds more of its code and rows still in the cache.
         int threads = Math.min(
                 settings.get(ReplicationSettings.THREADS),
@@ -90,7 +102,8 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public void close() {
-        loop.thread.close();
+        loop.close();
+        ownLoopThread.shutdownNow();
         appliers.close();
         backgroundAppliers.close();
         queries.close();
@@ -135,26 +148,41 @@ public final class SystemPlatform implements Platform {
     }
 
     private static final class ThreadLoop implements Loop {
-        private final ScheduledThreadPoolExecutor thread;
+        private final ScheduledExecutorService thread;
+        private final Executor unlessStopped;
+        private volatile boolean closed;
 
-        ThreadLoop(ThreadFactory factory) {
-            thread = new ScheduledThreadPoolExecutor(1, factory, new ThreadPoolExecutor.DiscardPolicy());
-            thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        ThreadLoop(ScheduledExecutorService thread) {
+            this.thread = thread;
+            this.unlessStopped = unlessClosed(thread);
         }
 
         @Override
         public void execute(Runnable task) {
-            schedule(task, Duration.ZERO);
+            unlessStopped.execute(() -> run(task));
         }
 
         @Override
         public void schedule(Runnable task, Duration delay) {
-            var _ = thread.schedule(() -> runLogged(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+            try {
+                var _ = thread.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (RejectedExecutionException stopped) {
+                LOG.debug("Dropping a timer that came after the stop");
+            }
         }
 
-        private static void runLogged(Runnable task) {
+        /** The thread may be another's, so it only stops running our tasks. */
+        void close() {
+            if (!closed && !thread.isShutdown()) {
+                CompletableFuture.runAsync(() -> closed = true, thread).join();
+            }
+        }
+
+        private void run(Runnable task) {
             try {
-                task.run();
+                if (!closed) {
+                    task.run();
+                }
             } catch (RuntimeException | Error problem) {
                 LOG.error("A group's task failed", problem);
             }
