@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted request, from its head to its response. One thread at a time uses it. */
@@ -29,6 +30,15 @@ final class Exchange {
 
     /** A thread's stack, the headers and a small response. */
     private static final int OVERHEAD_BYTES = 16 << 10;
+
+    /** By character. A table costs no mispredicted branches. */
+    private static final int[] TREE_BYTES = IntStream.range(0, 256)
+            .map(character -> switch (character) {
+                case ',', ':' -> VALUE_BYTES;
+                case '{', '[' -> CONTAINER_BYTES;
+                default -> 0;
+            })
+            .toArray();
 
     private final long startNanos = System.nanoTime();
     private final HttpRequest head;
@@ -141,11 +151,7 @@ final class Exchange {
         }
         long bytes = (long) (to - from) * BODY_WEIGHT;
         for (int i = from; i < to; i++) {
-            bytes += switch (body[i]) {
-                case ',', ':' -> VALUE_BYTES;
-                case '{', '[' -> CONTAINER_BYTES;
-                default -> 0;
-            };
+            bytes += TREE_BYTES[Byte.toUnsignedInt(body[i])];
         }
         return bytes;
     }

@@ -1,13 +1,13 @@
 package io.tallyhouse.replication.log;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.platform.StepTimer;
 import io.tallyhouse.replication.wire.LogRecord;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ public final class SharedLog implements Closeable {
     private final Segments segments;
     private final DiskMark mark;
     private final LogWriter writer;
-    private final Timer syncTimes;
+    private final StepTimer syncTimes;
     private final long logId;
     private final long runId;
     private final long retainedBytes;
@@ -56,7 +55,7 @@ public final class SharedLog implements Closeable {
         this.platform = platform;
         retainedBytes = settings.get(ReplicationSettings.LOG_RETAINED_BYTES);
         heldBytes = settings.get(ReplicationSettings.LOG_HELD_BYTES);
-        syncTimes = metrics.timer("replication.log.sync");
+        syncTimes = new StepTimer("replication.log.sync", metrics, platform);
         runId = platform.randomLong() >>> 2;
         Disk.createDirectories(directory);
         logId = LogIdentity.readOrCreate(directory, platform::randomLong);
@@ -157,7 +156,7 @@ public final class SharedLog implements Closeable {
         if (runRecorded) {
             mark.moveTo(runId + position + frame.size());
         }
-        syncTimes.record(platform.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        syncTimes.finish(startNanos);
     }
 
     private GroupLog groupLog(int group, GroupRecords records) {

@@ -7,6 +7,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.platform.StepTimer;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Reply;
@@ -33,6 +34,9 @@ final class Proposals {
     private final LeaderClock clock;
     private final RequestQueue queue;
     private final DistributionSummary entrySizes;
+    private final StepTimer queuedTimes;
+    private final StepTimer replicatingTimes;
+    private final StepTimer applyingTimes;
     private final Reply unknown;
     private final ApplyQueue applying;
     private final Runnable wake;
@@ -56,6 +60,9 @@ final class Proposals {
         this.clock = clock;
         this.queue = new RequestQueue(context);
         this.entrySizes = context.metrics().summary("replication.entry.commands");
+        this.queuedTimes = new StepTimer("replication.entry.queued", context.metrics(), context.platform());
+        this.replicatingTimes = new StepTimer("replication.entry.replicating", context.metrics(), context.platform());
+        this.applyingTimes = new StepTimer("replication.entry.applying", context.metrics(), context.platform());
         this.unknown = Replies.failure(
                 Failure.UNKNOWN, "group " + context.group() + " did not confirm the command, which may yet be applied");
     }
@@ -87,8 +94,11 @@ final class Proposals {
         forgetAnswered();
         unanswered.addAll(requests);
         replicating = true;
+        long sentNanos = requests.isEmpty()
+                ? context.platform().nanoTime()
+                : queuedTimes.finish(requests.getFirst().arrivalNanos());
         var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
-                .whenComplete((committed, _) -> replicated(requests, committed));
+                .whenComplete((committed, _) -> replicated(requests, sentNanos, committed));
     }
 
     void expire() {
@@ -111,12 +121,16 @@ final class Proposals {
     }
 
     private void replicated(
-            List<RequestQueue.Request> requests, @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
+            List<RequestQueue.Request> requests,
+            long sentNanos,
+            @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
         replicating = false;
         if (committed == null) {
             queue.answer(requests, unknown);
         } else {
+            long committedNanos = replicatingTimes.finish(sentNanos);
             var _ = committed.getResult().thenAccept(replies -> {
+                applyingTimes.finish(committedNanos);
                 for (int i = 0; i < requests.size(); i++) {
                     queue.answer(requests.get(i), Replies.result(replies.get(i)));
                 }

@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 final class Entries {
     private Entries() {}
 
-    static @Nullable FileEntry findLive(TableView table, String path) {
+    /** A file of the head, with the row of its object. */
+    record Live(FileEntry file, PathRow object) {}
+
+    static @Nullable Live findLive(TableView table, String path) {
         PathRow object = table.path(path);
-        return object == null || object.getLiveEntry().isEmpty()
-                ? null
-                : table.require(
-                        table.key(RowKind.LIVE).add(object.getLiveEntry().toByteArray()), FileEntry.parser());
+        if (object == null || object.getLiveEntry().isEmpty()) {
+            return null;
+        }
+        Key key = table.key(RowKind.LIVE).add(object.getLiveEntry().toByteArray());
+        return new Live(table.require(key, FileEntry.parser()), object);
     }
 
     static FileEntry byKey(TableView table, byte[] entryKey) {
@@ -34,12 +38,17 @@ final class Entries {
     }
 
     static void remove(TableEdit table, FileEntry live, long snapshotId) {
-        byte[] entryKey = EntryKeys.of(live);
-        FileEntry removed = live.toBuilder().setRemovedSnapshot(snapshotId).build();
+        remove(table, new Live(live, pathRow(table, live)), snapshotId);
+    }
+
+    static void remove(TableEdit table, Live live, long snapshotId) {
+        byte[] entryKey = EntryKeys.of(live.file());
+        FileEntry removed =
+                live.file().toBuilder().setRemovedSnapshot(snapshotId).build();
         table.delete(table.key(RowKind.LIVE).add(entryKey));
         table.put(table.key(RowKind.REMOVED).add(entryKey), removed);
         table.put(removalKey(table, removed), entryKey);
-        KnownObjects.put(table, live.getPath(), pathRow(table, live).toBuilder().clearLiveEntry());
+        KnownObjects.put(table, removed.getPath(), live.object().toBuilder().clearLiveEntry());
         Garbage.retireFile(table, entryKey, snapshotId);
         table.row
                 .setRemovedFiles(table.row.getRemovedFiles() + 1)

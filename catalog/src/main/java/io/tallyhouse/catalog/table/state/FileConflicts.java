@@ -69,19 +69,20 @@ final class FileConflicts {
         }
     }
 
-    FileEntry checkRemoval(String path) {
-        FileEntry file = requireLive(path, "remove");
+    Entries.Live checkRemoval(String path) {
+        Entries.Live live = requireLive(path, "remove");
+        FileEntry file = live.file();
         if (isReplace() && file.getAddedSnapshot() <= Leases.reservedThrough(table)) {
             throw Failure.CONFLICT.because("cannot replace '%s': a running write has reserved it".formatted(path));
         }
         if (file.getKind() == FileKind.DATA) {
             noteRewritten(file);
         }
-        return file;
+        return live;
     }
 
     void checkReference(FileChanges.Reference reference) {
-        FileEntry file = requireLive(reference.getPath(), "delete rows from");
+        FileEntry file = requireLive(reference.getPath(), "delete rows from").file();
         if (file.getKind() != FileKind.DATA || !partitionOf(file).equals(reference.getPartition())) {
             throw Failure.INVALID.because("position deletes name '%s', which is not a data file in their partition"
                     .formatted(file.getPath()));
@@ -175,13 +176,13 @@ final class FileConflicts {
         return rows;
     }
 
-    private FileEntry requireLive(String path, String verb) {
-        FileEntry file = Entries.findLive(table, path);
-        if (file != null && file.getAddedSnapshot() <= readSnapshot) {
-            return file;
+    private Entries.Live requireLive(String path, String verb) {
+        Entries.Live live = Entries.findLive(table, path);
+        if (live != null && live.file().getAddedSnapshot() <= readSnapshot) {
+            return live;
         }
         // With nothing removed since, the file was never in the snapshot, and a retry would not help.
-        boolean mayHaveLostRace = file != null || table.row.getLastRemoval() > readSnapshot || table.path(path) != null;
+        boolean mayHaveLostRace = live != null || table.row.getLastRemoval() > readSnapshot || table.path(path) != null;
         throw (mayHaveLostRace ? Failure.CONFLICT : Failure.INVALID)
                 .because("cannot %s '%s': it is not in the table, or has not been there since snapshot %d"
                         .formatted(verb, path, readSnapshot));

@@ -18,7 +18,9 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.Totals;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -33,6 +35,8 @@ final class Landing {
     private final List<Totals.Builder> added = new ArrayList<>();
     private final List<Totals.Builder> removed = new ArrayList<>();
     private final ColumnSums columns;
+    /** What the checks have read. A staged part is written by a later command, which reads it again. */
+    private final Map<String, Entries.Live> checkedRemovals = new HashMap<>();
 
     Landing(TableEdit table, CommitHeader header, CommitSums sums) {
         this.table = table;
@@ -77,9 +81,10 @@ final class Landing {
             }
         }
         for (FileChanges.Removal removal : part.getRemovalsList()) {
-            FileEntry file = conflicts.checkRemoval(removal.getPath());
-            FileTotals.add(removed.get(removal.getStep()), file);
-            columns.subtract(file);
+            Entries.Live live = conflicts.checkRemoval(removal.getPath());
+            FileTotals.add(removed.get(removal.getStep()), live.file());
+            columns.subtract(live.file());
+            checkedRemovals.put(removal.getPath(), live);
         }
         part.getReferencesList().forEach(conflicts::checkReference);
         conflicts.checkLaterCommits();
@@ -99,8 +104,9 @@ final class Landing {
 
     void write(FileChanges part) {
         for (FileChanges.Removal removal : part.getRemovalsList()) {
-            FileEntry file = Objects.requireNonNull(Entries.findLive(table, removal.getPath()));
-            Entries.remove(table, file, firstSnapshot + removal.getStep());
+            Entries.Live live = Objects.requireNonNullElseGet(
+                    checkedRemovals.get(removal.getPath()), () -> Entries.findLive(table, removal.getPath()));
+            Entries.remove(table, live, firstSnapshot + removal.getStep());
         }
         for (FileChanges.Addition addition : part.getAdditionsList()) {
             FileEntry file = entryFor(addition);
