@@ -30,10 +30,32 @@ A client writes `last + 1` into its snapshot, and a stale number gets 409. Icebe
 snapshot with no parent and then *lowers* the counter. Create-or-replace sends just such a snapshot, with no requirement
 on `main`. So we check snapshots ourselves, and use the builder only for schemas, specs, sort orders and properties.
 
-This has a price. Java never rebuilds a replacement, so one that was overtaken is refused on every retry, and seven tests
-of the compatibility kit, which expect the last replacement to win, fail. As we render our own manifests we could renumber
-it. We do not: `CREATE OR REPLACE t AS SELECT ... FROM t` would then discard every commit acknowledged while it ran, and
-two conflicting commits would both have succeeded.
+## An overtaken replacement is renumbered
+
+Java never rebuilds a replacement, so one that was overtaken resends its stale number on every retry. At first we refused it.
+Seven tests of the compatibility kit then failed, and no replacement could ever land beside a native writer.
+
+| option | verdict |
+|---|---|
+| Refuse | Safe, but the statement cannot succeed on the tables that we exist for. |
+| Accept the stale number, as Iceberg's builder does | The counter goes down, and two snapshots share one of our ids. |
+| **Land it at the next number, with its own snapshot id** | "Never renumber" exists because the number is baked into the engine's manifest list. We keep none of its manifests. |
+
+Sequence numbers only decide which deletes reach which rows. A replacement shares no file with what came before, so adding
+one amount to all its numbers changes no answer. Each condition closes a case where that would be false:
+
+- **It must say that it replaces:** it removes `main` or sets the whole definition, and asserts nothing about `main`. A missing
+  parent is not enough. That is also a first append from a client that asserts too little, and would wipe the table.
+- **It keeps none of the table's files,** whose numbers would not move with its own.
+- **Explicit numbers move too.** A transaction can hold a rewrite that keeps an earlier number, with a delete in between.
+- **Its ids are random.** One that equals its sequence number could not be kept.
+
+`StockClientIT` checks reads, equality deletes on both sides of it, tags, incremental reads and later commits. `LostRepliesIT`
+checks that a resend discards nothing more, also once the snapshot has expired.
+
+Two prices remain. `CREATE OR REPLACE t AS SELECT ... FROM t` discards the commits made while it ran, as it does in
+every Iceberg catalog; they stay in history. And the stale number no longer stops a replay, so a copy that arrives after both
+its request key and its snapshot have expired counts as a new replacement.
 
 ## The id is also a request key
 

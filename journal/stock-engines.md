@@ -45,7 +45,7 @@ another fault or outlive its cause.
 
 - An invalid view was refused with the wrong error type, and a view's `write.metadata.path` was silently ignored.
 - The Java client stalled when called from a parallel stream, because its replies needed the pool that its callers filled.
-- Seven kit tests want a create-or-replace to land over a later commit. The client resends its stale sequence number, so
-  passing them means renumbering, and discarding commits that the replacing query never saw. They stay refused.
+- Seven kit tests want a create-or-replace to land over a later commit. [It now does.](snapshot-ids.md)
+- Two of seven tests that we had listed as unable to run pass once they are switched on.
 - With a native commit about every 0.6 s, on an overloaded machine, a Spark MERGE lost its compare-and-swap five times
   running and gave up. The manual now gives the retry settings, and the test uses them.

@@ -11,7 +11,14 @@ import java.util.Optional;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddSnapshot;
 import org.apache.iceberg.MetadataUpdate.AssignUUID;
+import org.apache.iceberg.MetadataUpdate.RemoveSnapshotRef;
+import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
+import org.apache.iceberg.MetadataUpdate.SetDefaultPartitionSpec;
+import org.apache.iceberg.MetadataUpdate.SetDefaultSortOrder;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirement.AssertCurrentSchemaID;
+import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.apache.iceberg.UpdateRequirement.AssertTableDoesNotExist;
 import org.apache.iceberg.UpdateRequirement.AssertTableUUID;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -54,6 +61,26 @@ public record CommitRequest(List<UpdateRequirement> requirements, List<MetadataU
                 : requirements(AssertTableUUID.class).stream()
                         .map(AssertTableUUID::uuid)
                         .findFirst();
+    }
+
+    /** With no "main" to remove, a replacement shows only in setting everything while asking nothing of the schema. */
+    boolean setsWholeDefinition() {
+        return has(SetCurrentSchema.class)
+                && has(SetDefaultPartitionSpec.class)
+                && has(SetDefaultSortOrder.class)
+                && !requires(AssertCurrentSchemaID.class);
+    }
+
+    boolean assertsMain() {
+        return requirements(AssertRefSnapshotID.class).stream()
+                .anyMatch(ref -> ref.refName().equals(SnapshotRef.MAIN_BRANCH));
+    }
+
+    /** A create-or-replace, as against a first append whose client asserts too little. */
+    boolean replacesAnyHead() {
+        boolean removesMain = updates(RemoveSnapshotRef.class).stream()
+                .anyMatch(ref -> ref.name().equals(SnapshotRef.MAIN_BRANCH));
+        return !createsTable() && !assertsMain() && (removesMain || setsWholeDefinition());
     }
 
     boolean requires(Class<? extends UpdateRequirement> type) {

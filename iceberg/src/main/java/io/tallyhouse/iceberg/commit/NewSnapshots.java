@@ -2,7 +2,9 @@ package io.tallyhouse.iceberg.commit;
 
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
+import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.SnapshotView;
@@ -25,6 +27,9 @@ final class NewSnapshots {
     private final List<org.apache.iceberg.Snapshot> added;
     private final boolean removesMain;
 
+    /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
+    private final long overtakenBy;
+
     NewSnapshots(Listing listing, CommitRequest request) {
         this.listing = listing;
         this.added = request.updates(AddSnapshot.class).stream()
@@ -46,6 +51,9 @@ final class NewSnapshots {
         if (!added.isEmpty() && !after.equals(Optional.of(added.getLast().snapshotId()))) {
             throw Failure.UNSUPPORTED.because("staged snapshots are not supported: a new snapshot must become 'main'");
         }
+        overtakenBy = mayBeRenumbered(request)
+                ? Math.max(0, listing.snapshotId() + 1 - added.getFirst().sequenceNumber())
+                : 0;
         checkLine(before);
     }
 
@@ -65,7 +73,7 @@ final class NewSnapshots {
     Optional<Long> find(long shownId) {
         return added.stream()
                 .filter(snapshot -> snapshot.snapshotId() == shownId)
-                .map(org.apache.iceberg.Snapshot::sequenceNumber)
+                .map(snapshot -> snapshot.sequenceNumber() + overtakenBy)
                 .findFirst()
                 .or(() -> listing.snapshotShownAs(shownId).map(ListedSnapshot::id));
     }
@@ -81,6 +89,9 @@ final class NewSnapshots {
             }
             List<ManifestFile> child = diff.readList(snapshot.manifestListLocation());
             diff.compare(parent, child, snapshot.sequenceNumber(), draft);
+            if (overtakenBy > 0) {
+                renumber(draft, drafts.isEmpty() ? current : List.of());
+            }
             drafts.add(drafts.isEmpty() && replacesTable() ? replacing(draft) : draft.build());
             parent = child;
         }
@@ -90,6 +101,32 @@ final class NewSnapshots {
             drafts.add(replacing(draft));
         }
         return drafts;
+    }
+
+    /** A snapshot whose id is its sequence number could not keep that id. */
+    private boolean mayBeRenumbered(CommitRequest request) {
+        return !added.isEmpty()
+                && added.getFirst().parentId() == null
+                && added.getFirst().sequenceNumber() > 0
+                && request.replacesAnyHead()
+                && added.stream().allMatch(snapshot -> snapshot.snapshotId() >= SnapshotIds.MIN_ALIAS);
+    }
+
+    /** Deletes reach the same rows as before only if all the table's files move together, so none may be kept. */
+    private void renumber(SnapshotDraft.Builder draft, List<ManifestFile> discarded) {
+        long files = discarded.stream()
+                .mapToLong(manifest -> (long) manifest.addedFilesCount() + manifest.existingFilesCount())
+                .sum();
+        if (draft.getRemoveCount() < files) {
+            throw Failure.CONFLICT.because(
+                    "Requirement failed: branch main has changed, and the replacement keeps some of its files");
+        }
+        for (int index = 0; index < draft.getAddCount(); index++) {
+            FileEntry file = draft.getAdd(index);
+            if (file.getDataSequenceNumber() != 0) {
+                draft.setAdd(index, file.toBuilder().setDataSequenceNumber(file.getDataSequenceNumber() + overtakenBy));
+            }
+        }
     }
 
     private static SnapshotDraft replacing(SnapshotDraft.Builder draft) {
@@ -104,7 +141,7 @@ final class NewSnapshots {
         Set<Long> seen = new HashSet<>();
         for (org.apache.iceberg.Snapshot snapshot : added) {
             boolean startsAfresh = snapshot.parentId() == null && seen.isEmpty();
-            if (snapshot.sequenceNumber() != ++id
+            if (snapshot.sequenceNumber() + overtakenBy != ++id
                     || !(startsAfresh || parent.equals(Optional.ofNullable(snapshot.parentId())))) {
                 throw Failure.CONFLICT.because(
                         "Requirement failed: branch main has changed: the next snapshot has sequence number %d and parent %s"

@@ -22,13 +22,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
-import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
-import org.apache.iceberg.MetadataUpdate.SetDefaultPartitionSpec;
-import org.apache.iceberg.MetadataUpdate.SetDefaultSortOrder;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
-import org.apache.iceberg.UpdateRequirement.AssertCurrentSchemaID;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.apache.iceberg.UpdateRequirement.AssertTableDoesNotExist;
 import org.apache.iceberg.UpdateRequirement.AssertTableUUID;
@@ -111,21 +107,13 @@ final class Translation {
         }));
     }
 
-    /** With no "main" to remove, a replacement shows only in setting everything while asking nothing of the schema. */
     private boolean replacesEmptyTable() {
-        return listing.snapshotId() == 0
-                && request.has(SetCurrentSchema.class)
-                && request.has(SetDefaultPartitionSpec.class)
-                && request.has(SetDefaultSortOrder.class)
-                && !request.requires(AssertCurrentSchemaID.class);
+        return listing.snapshotId() == 0 && request.setsWholeDefinition();
     }
 
     /** Any other change of definition lands whatever native writers commit meanwhile. */
     private boolean dependsOnHead() {
-        return replacesEmptyTable()
-                || request.has(RemovePartitionSpecs.class)
-                || request.requirements(AssertRefSnapshotID.class).stream()
-                        .anyMatch(ref -> ref.refName().equals(SnapshotRef.MAIN_BRANCH));
+        return replacesEmptyTable() || request.has(RemovePartitionSpecs.class) || request.assertsMain();
     }
 
     private int knownSchema(int schemaId, DefinitionChange.Builder change) {

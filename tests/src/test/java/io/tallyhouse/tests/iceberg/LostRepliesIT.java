@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -131,6 +132,24 @@ class LostRepliesIT {
         assertResendsSucceed();
         assertThat(catalog.listTables(Events.NAMESPACE)).containsExactly(name("events"), name("moved"));
         assertThat(readIds(catalog.loadTable(name("moved")))).hasSize(withRows ? 1 : 0);
+    }
+
+    @Test
+    void aResendOfAnOvertakenReplacementDiscardsNothingMore() throws Exception {
+        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
+        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
+        nativeTable.append(Events.rows(1));
+        proxy.loseNextReply(500, () -> nativeTable.append(Events.rows(3)));
+
+        replace.commitTransaction();
+
+        assertResendsSucceed();
+        assertThat(nativeTable.head().snapshotId()).isEqualTo(3);
+        nativeTable.updateProperties(change -> change.set("history.expire.max-snapshots-to-keep", "1"));
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> Iterables.size(catalog.loadTable(name("events")).snapshots()) == 1);
+        assertResendsSucceed();
+        assertThat(readIds(catalog.loadTable(name("events")))).containsExactly(2L, 3L);
     }
 
     /** As Java resends, and as clients without request keys do. */

@@ -48,11 +48,8 @@ class KitIT {
         manual = Files.readString(MANUAL);
         excluded = EXCLUSION.matcher(manual).results().collect(toMap(row -> row.group(1), row -> row.group(2)));
 
-        TenantCredentials tenant = CLUSTER.admin().createTenant("kit");
         TestNode node = CLUSTER.nodes().getFirst();
         System.setProperty("uri", node.url().toString());
-        System.setProperty("warehouse", tenant.name());
-        System.setProperty("credential", tenant.clientId() + ":" + tenant.clientSecret());
         // The server hands out all of these. Should it not, the SDK still looks nowhere else.
         System.setProperty("aws.endpointUrl", node.s3Url().toString());
         System.setProperty("aws.region", "us-east-1");
@@ -60,12 +57,19 @@ class KitIT {
         System.setProperty("aws.secretAccessKey", "none");
         // Many of the tests provoke errors, which the client logs with stack traces.
         ((Logger) LoggerFactory.getLogger("org.apache.iceberg")).setLevel(Level.OFF);
+        run(TableKit.class, "tables");
+        run(RESTCompatibilityKitViewCatalogTests.class, "views");
+    }
+
+    /** The kit cleans up before each test and not after, but each of its classes insists on a clean start. */
+    private static void run(Class<?> tests, String tenantName) {
+        TenantCredentials tenant = CLUSTER.admin().createTenant(tenantName);
+        System.setProperty("warehouse", tenant.name());
+        System.setProperty("credential", tenant.clientId() + ":" + tenant.clientSecret());
         LauncherFactory.create()
                 .execute(
                         LauncherDiscoveryRequestBuilder.request()
-                                .selectors(
-                                        selectClass(TableKit.class),
-                                        selectClass(RESTCompatibilityKitViewCatalogTests.class))
+                                .selectors(selectClass(tests))
                                 .configurationParameter("rck.local", "false")
                                 .build(),
                         OUTCOMES);

@@ -8,6 +8,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.RESTCompatibilityKitCatalogTests;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** The kit's tests of namespaces and tables, unchanged but for the hooks that it offers. {@link KitIT} runs them. */
 class TableKit extends RESTCompatibilityKitCatalogTests {
@@ -68,6 +69,18 @@ class TableKit extends RESTCompatibilityKitCatalogTests {
     @Override
     protected boolean supportsVariant() {
         return true;
+    }
+
+    @Override
+    protected boolean supportsEmptyNamespace() {
+        return true;
+    }
+
+    /** The kit disables it, since it cannot configure a server for it. Ours needs no configuring. */
+    @Test
+    @Override
+    public void createTableInUniqueLocation() {
+        super.createTableInUniqueLocation();
     }
 
     private void dropTree(Namespace namespace) {
