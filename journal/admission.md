@@ -90,4 +90,5 @@ bursts of `commits`, `large-commits` and `reads` are now two seconds. Huge commi
 512 files holds its shard's thread, and no queue in front of the shard can shorten that.
 
 A load was first charged like a listing, at 1 for each 4 KiB. With 1,000 snapshots a load is about 630 KB, so by arithmetic
-`reads` would have held a whole tenant to 64 engine commits a second. That text is cached, and now costs an eighth as much.
+`reads` would have held a whole tenant to 64 engine commits a second. That text is cached, and now costs a sixteenth as much:
+an eighth allowed about 480 a second, and 64 stock writers were measured at 434.

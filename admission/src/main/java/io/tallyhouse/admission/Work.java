@@ -13,7 +13,7 @@ public enum Work {
     READ(Limit.READS, 1, 4 << 10, 4 << 10, 1),
     LISTING(Limit.READS, 1, 4 << 10, 4 << 10, 4),
     /** Most of its reply is history that is already encoded. */
-    LOAD(Limit.READS, 1, 4 << 10, 32 << 10, 2),
+    LOAD(Limit.READS, 1, 4 << 10, 64 << 10, 2),
     PIN(Limit.PINS, 1, 4 << 10, 0, 1),
     SIGN_IN(Limit.TOKENS, 1, 0, 0, 1),
     INGEST(Limit.BYTES, 16 << 10, 1, 0, 1.0 / (256 << 10)),

@@ -82,10 +82,10 @@ final class IcebergBench extends Benchmark {
         }
     }
 
-    /** Each side is one tenant, whose limits would otherwise be what is measured. Admission itself stays on. */
+    /** The peer's metadata files would come near the limit on bytes. The others keep their defaults. */
     @Override
     Map<String, String> defaultSettings() {
-        return Map.of("limit.reads", "5000000", "limit.commits", "5000000", "limit.bytes", "100000000000");
+        return Map.of("limit.bytes", "100000000000");
     }
 
     /** The loop is closed, so the rate here means nothing. */
