@@ -26,6 +26,7 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -46,20 +47,30 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         TableId table = staged
                 ? names().stage(request.tenant(), name, definition)
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
-        return withAccess(request.tenant(), iceberg.loader().afterChange(table), !staged, now);
+        Listing listing = iceberg.loader().afterChange(table);
+        return reply(iceberg.loader().metadataJson(listing), access(request.tenant(), listing, !staged, now));
     }
 
     Response load(Request request) {
         Instant now = backend.clock().instant();
+        String snapshots = request.query("snapshots").orElse("all").toLowerCase(Locale.ROOT);
+        if (!snapshots.equals("all") && !snapshots.equals("refs")) {
+            throw Failure.INVALID.because("snapshots is 'all' or 'refs'");
+        }
         Listing listing = backend.onTable(request, iceberg.loader()::load);
         long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
-        String tag =
-                "\"%s\"".formatted(Hashing.murmur3_128().hashString(listing.metadataLocation() + " " + period, UTF_8));
+        String tag = "\"%s\""
+                .formatted(
+                        Hashing.murmur3_128().hashString(listing.metadataLocation() + " " + snapshots + period, UTF_8));
         Response response = request.header("If-None-Match")
                         .filter(tags -> tags.contains(tag))
                         .isPresent()
                 ? Response.notModified()
-                : withAccess(request.tenant(), listing, true, now);
+                : reply(
+                        snapshots.equals("refs")
+                                ? Json.write(listing::writeReferencedMetadata)
+                                : iceberg.loader().metadataJson(listing),
+                        access(request.tenant(), listing, true, now));
         return response.header("ETag", tag);
     }
 
@@ -68,7 +79,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         TableId table = commit.createsTable() ? completeStaged(request, commit, meant) : change(request, commit, meant);
         Listing listing = iceberg.loader().afterChange(table);
-        return reply(listing, Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
+        return reply(
+                iceberg.loader().metadataJson(listing),
+                Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
 
     private TableId change(Request request, CommitRequest commit, Optional<TableId> meant) {
@@ -106,21 +119,20 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     }
 
     /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */
-    private Response withAccess(Tenant tenant, Listing listing, boolean named, Instant heldAfter) {
+    private ObjectNode access(Tenant tenant, Listing listing, boolean named, Instant heldAfter) {
         StorageAccess.Grant grant =
                 backend.storage().readWrite(tenant, listing.table(), heldAfter.plus(holdDuration()));
         ObjectNode fields = Json.object().putPOJO("config", grant.config());
         fields.set("storage-credentials", grant.storageCredentials());
-        return reply(listing, named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields);
+        return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;
     }
 
     /** The metadata may be megabytes, so it is spliced into the other fields' object with one copy. */
-    private Response reply(Listing listing, ObjectNode otherFields) {
+    private static Response reply(byte[] metadata, ObjectNode otherFields) {
         byte[] others = Json.write(json -> json.writeTree(otherFields));
         byte[] end = {'}'};
         others[others.length - 1] = ',';
-        return Response.json(
-                Bytes.concat(others, METADATA_FIELD, iceberg.loader().metadataJson(listing), end));
+        return Response.json(Bytes.concat(others, METADATA_FIELD, metadata, end));
     }
 
     private Duration holdDuration() {

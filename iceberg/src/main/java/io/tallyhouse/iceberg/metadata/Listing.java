@@ -69,6 +69,11 @@ public record Listing(
         new MetadataWriter(this, json).write();
     }
 
+    /** With only the snapshots that "main" and tags point at. */
+    public void writeReferencedMetadata(JsonGenerator json) throws IOException {
+        new MetadataWriter(this, json).writeOnlyReferenced();
+    }
+
     /** The definition alone, for Iceberg's own checks and builder. */
     public TableMetadata parseDefinition() {
         Listing bare = new Listing(table, definition, List.of(), List.of(), List.of(), schemas, specs, sortOrders);

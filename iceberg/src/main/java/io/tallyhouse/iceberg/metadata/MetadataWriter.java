@@ -8,16 +8,32 @@ import io.tallyhouse.model.catalog.RefRetention;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Writes a table's metadata JSON from pieces that are already encoded, which Iceberg's own writer cannot do. */
 record MetadataWriter(Listing listing, JsonGenerator json) {
     void write() throws IOException {
+        write(Iterables.concat(
+                listing.tagged(), StandIns.before(listing.table(), listing.line(), listing.writerMarkers())));
+    }
+
+    /** The logs stay whole, since a client fetches the other snapshots when it needs them, but not the logs again. */
+    void writeOnlyReferenced() throws IOException {
+        write(Stream.concat(Stream.of(SnapshotRef.MAIN_BRANCH), listing.definition().getTagsMap().keySet().stream())
+                .flatMap(name -> listing.ref(name).stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(ListedSnapshot::id))
+                .toList());
+    }
+
+    private void write(Iterable<ListedSnapshot> snapshots) throws IOException {
         Definition definition = listing.definition();
         Optional<ListedSnapshot> current = listing.ref(SnapshotRef.MAIN_BRANCH);
         json.writeStartObject();
@@ -42,7 +58,7 @@ record MetadataWriter(Listing listing, JsonGenerator json) {
         json.writeNumberField(
                 "current-snapshot-id", current.map(ListedSnapshot::shownId).orElse(-1L));
         writeRefs();
-        writeSnapshots();
+        writeSnapshots(snapshots);
         writeEncoded("statistics", statistics(false));
         writeEncoded("partition-statistics", statistics(true));
         writeLogs();
@@ -84,10 +100,9 @@ record MetadataWriter(Listing listing, JsonGenerator json) {
         json.writeEndObject();
     }
 
-    private void writeSnapshots() throws IOException {
+    private void writeSnapshots(Iterable<ListedSnapshot> snapshots) throws IOException {
         json.writeArrayFieldStart("snapshots");
-        for (ListedSnapshot snapshot : Iterables.concat(
-                listing.tagged(), StandIns.before(listing.table(), listing.line(), listing.writerMarkers()))) {
+        for (ListedSnapshot snapshot : snapshots) {
             snapshot.writeTo(json);
         }
         json.writeEndArray();
