@@ -14,7 +14,6 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.DeleteFilter;
-import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IdentityPartitionConverters;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
@@ -30,18 +29,24 @@ record RowReader(FileListing listing, Expression filter, Storage storage) {
         HadoopClasses.initialize();
         // The listing gives every delete file before any data file.
         Map<String, ListedFile> deletes = new HashMap<>();
+        DroppedColumns dropped = new DroppedColumns(listing.schema(), this::open);
         return CloseableIterable.concat(FluentIterable.from(listing).transform(listed -> {
             if (listed.file().content() == FileContent.DATA) {
-                return rows(listed, deletes);
+                return rows(listed, deletes, dropped);
             }
             deletes.put(listed.file().location(), listed);
             return CloseableIterable.<Record>empty();
         }));
     }
 
-    private CloseableIterable<Record> rows(ListedFile data, Map<String, ListedFile> deleteFiles) {
+    private CloseableIterable<Record> rows(
+            ListedFile data, Map<String, ListedFile> deleteFiles, DroppedColumns dropped) {
         Schema schema = listing.schema();
-        Deletes deletes = new Deletes(data, deleteFiles);
+        List<DeleteFile> applying = deleteFiles.values().stream()
+                .filter(delete -> delete.deletesFrom(data))
+                .map(delete -> (DeleteFile) delete.file())
+                .toList();
+        Deletes deletes = new Deletes(data, applying, dropped.restoredFor(applying), deleteFiles);
         Schema required = deletes.requiredSchema();
         CloseableIterable<Record> stored = FormatModelRegistry.<Record, Object>readBuilder(
                         data.file().format(), Record.class, open(data.file()))
@@ -53,15 +58,9 @@ record RowReader(FileListing listing, Expression filter, Storage storage) {
         Predicate<StructLike> matches = RowFilter.of(required, filter);
         CloseableIterable<Record> rows =
                 CloseableIterable.filter(deletes.filter(stored), row -> matches.test(deletes.asStructLike(row)));
-        return required.sameSchema(schema) ? rows : CloseableIterable.transform(rows, this::withoutPosition);
-    }
-
-    private Record withoutPosition(Record row) {
-        Record narrow = GenericRecord.create(listing.schema());
-        for (int column = 0; column < narrow.size(); column++) {
-            narrow.set(column, row.get(column));
-        }
-        return narrow;
+        return required.sameSchema(schema)
+                ? rows
+                : CloseableIterable.transform(rows, row -> DroppedColumns.narrow(row, schema.asStruct()));
     }
 
     /** A file need not store the columns that its partition gives. */
@@ -90,15 +89,8 @@ record RowReader(FileListing listing, Expression filter, Storage storage) {
         private final Map<String, ListedFile> files;
         private final InternalRecordWrapper internal;
 
-        Deletes(ListedFile data, Map<String, ListedFile> files) {
-            super(
-                    data.file().location(),
-                    files.values().stream()
-                            .filter(delete -> delete.deletesFrom(data))
-                            .map(delete -> (DeleteFile) delete.file())
-                            .toList(),
-                    listing.schema(),
-                    listing.schema());
+        Deletes(ListedFile data, List<DeleteFile> applying, Schema schema, Map<String, ListedFile> files) {
+            super(data.file().location(), applying, schema, schema);
             this.files = files;
             this.internal = new InternalRecordWrapper(requiredSchema().asStruct());
         }

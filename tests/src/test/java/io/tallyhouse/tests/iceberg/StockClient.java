@@ -60,6 +60,15 @@ final class StockClient {
         return written(writer, Events.rows(ids)).deleteFiles().getFirst();
     }
 
+    static DeleteFile deleteBy(Table table, String column, Record key) {
+        var writer = new GenericFileWriterFactory.Builder(table)
+                .equalityFieldIds(new int[] {table.schema().findField(column).fieldId()})
+                .equalityDeleteRowSchema(table.schema().select(column))
+                .build()
+                .newEqualityDeleteWriter(newFile(table), table.spec(), null);
+        return written(writer, List.of(key)).deleteFiles().getFirst();
+    }
+
     static DeleteFile deletePosition(Table table, String dataFile, long position) {
         var writer = writers(table).newPositionDeleteWriter(newFile(table), table.spec(), null);
         return written(writer, List.of(PositionDelete.<Record>create().set(dataFile, position)))

@@ -3,11 +3,14 @@ package io.tallyhouse.tests.iceberg;
 import static io.tallyhouse.tests.iceberg.StockClient.name;
 import static io.tallyhouse.tests.iceberg.StockClient.readIds;
 import static io.tallyhouse.tests.iceberg.StockClient.write;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Json;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -17,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -24,12 +28,16 @@ import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
-import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -123,14 +131,143 @@ class StockClientIT {
     }
 
     @Test
-    void aReplacementThatWasOvertakenIsRefusedAndLosesNothing() {
+    void anOvertakenReplacementLandsWholeAfterTheCommitsThatOvertookIt() {
         var nativeTable = Events.create(tenant, "events");
-        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
-        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
         nativeTable.append(Events.rows(1));
+        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
+        Table staged = replace.table();
+        DataFile first = write(staged, 10, 11, 12);
+        replace.newAppend().appendFile(first).commit();
+        long firstId = staged.currentSnapshot().snapshotId();
+        replace.newRowDelta()
+                .addDeletes(StockClient.deleteIds(staged, 10, 13))
+                .addRows(write(staged, 13))
+                .commit();
+        // The rewritten file keeps the first one's number, so the delete must still reach it.
+        replace.newRewrite()
+                .validateFromSnapshot(firstId)
+                .dataSequenceNumber(2)
+                .deleteFile(first)
+                .addFile(write(staged, 10, 11, 12))
+                .commit();
+        long lastId = staged.currentSnapshot().snapshotId();
+        replace.manageSnapshots().createTag("fresh", firstId).commit();
+        Table table = catalog.loadTable(name("events"));
+        nativeTable.append(Events.rows(2));
+        table.newRowDelta().addDeletes(StockClient.deleteIds(table, 1, 11)).commit();
+        nativeTable.append(Events.rows(3));
 
-        assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitFailedException.class);
+        replace.commitTransaction();
+
+        table.refresh();
+        assertThat(table.currentSnapshot().snapshotId()).isEqualTo(lastId);
+        assertThat(table.snapshots()).extracting(Snapshot::sequenceNumber).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+        assertThat(table.snapshot("fresh").sequenceNumber()).isEqualTo(5);
+        assertThat(table.newScan().planFiles())
+                .extracting(task -> task.file().dataSequenceNumber())
+                .containsExactlyInAnyOrder(5L, 6L);
+        assertThat(readIds(table)).containsExactly(11L, 12L, 13L);
+        assertThat(Events.readIds(nativeTable)).containsExactlyInAnyOrder(11L, 12L, 13L);
+        assertThat(readIds(IcebergGenerics.read(table).useSnapshot(4))).containsExactly(2L, 3L);
+
+        table.newRowDelta().addDeletes(StockClient.deleteIds(table, 12)).commit();
+        table.newAppend().appendFile(write(table, 10)).commit();
+        nativeTable.append(Events.rows(4));
+        table.refresh();
+        assertThat(readIds(table)).containsExactly(4L, 10L, 11L, 13L);
+        assertThat(readIds(IcebergGenerics.read(table).appendsAfter(lastId))).containsExactly(4L, 10L);
+        assertThatThrownBy(() -> readIds(IcebergGenerics.read(table).appendsAfter(2)))
+                .hasMessageContaining("not an ancestor");
+    }
+
+    @Test
+    void anOvertakenFirstAppendIsRefusedEvenIfItAssertsNothing() throws Exception {
+        Table table = catalog.createTable(name("events"), Events.SCHEMA);
+        Snapshot stale = table.newAppend().appendFile(write(table, 2)).apply();
+        var nativeTable = tenant.table(name("events"));
+        nativeTable.append(Events.rows(1));
+        String body = """
+                {"requirements": [], "updates": [{"action": "add-snapshot", "snapshot": %s},
+                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
+                """.formatted(SnapshotParser.toJson(stale), stale.snapshotId());
+
+        assertThat(post("namespaces/app/tables/events", body).statusCode()).isEqualTo(409);
         assertThat(Events.readIds(nativeTable)).containsExactly(1L);
+    }
+
+    @Test
+    void anEqualityDeleteOutlastsItsColumn() throws IOException {
+        Schema schema = new Schema(
+                NestedField.required(1, "id", Types.LongType.get()),
+                NestedField.optional(2, "code", Types.IntegerType.get()),
+                NestedField.optional(
+                        3,
+                        "place",
+                        Types.StructType.of(
+                                NestedField.optional(4, "city", Types.StringType.get()),
+                                NestedField.optional(5, "zone", Types.StringType.get()))));
+        Table table = catalog.buildTable(name("events"), schema)
+                .withProperty("compaction.enabled", "false")
+                .create();
+        var nativeTable = tenant.table(name("events"));
+        Record place = GenericRecord.create(schema.findType("place").asStructType());
+        List<Record> rows = IntStream.range(0, 4)
+                .mapToObj(id -> GenericRecord.create(schema)
+                        .copy("id", (long) id, "code", id, "place", place.copy("city", "Oslo", "zone", "z" + id)))
+                .toList();
+        nativeTable.append(rows);
+        table.refresh();
+        table.newRowDelta()
+                .addDeletes(StockClient.deleteBy(
+                        table,
+                        "code",
+                        GenericRecord.create(schema.select("code")).copy("code", 1)))
+                .addDeletes(StockClient.deleteBy(
+                        table,
+                        "place.zone",
+                        GenericRecord.create(schema.select("place.zone"))
+                                .copy(
+                                        "place",
+                                        GenericRecord.create(schema.select("place.zone")
+                                                        .findType("place")
+                                                        .asStructType())
+                                                .copy("zone", "z2"))))
+                .commit();
+        table.updateSchema().deleteColumn("code").deleteColumn("place.zone").commit();
+        table.updateSchema().addColumn("code", Types.StringType.get()).commit();
+
+        try (Pin pin = tenant.table(name("events")).pin();
+                CloseableIterable<Record> read = pin.rows()) {
+            assertThat(read)
+                    .map(Object::toString)
+                    .containsExactly("Record(0, Record(Oslo), null)", "Record(3, Record(Oslo), null)");
+        }
+    }
+
+    @Test
+    void aLoadOfRefsLeavesOutTheOtherSnapshotsUntilTheyAreNeeded() throws Exception {
+        var nativeTable = Events.create(tenant, "events");
+        for (long id = 1; id <= 4; id++) {
+            nativeTable.append(Events.rows(id));
+        }
+        catalog.loadTable(name("events"))
+                .manageSnapshots()
+                .createTag("second", 2)
+                .commit();
+
+        assertThat(Json.read(RawHttp.send("GET", url("namespaces/app/tables/events?snapshots=refs"), tenant.token(), "")
+                                .body()
+                                .getBytes(UTF_8))
+                        .at("/metadata/snapshots")
+                        .findValuesAsText("snapshot-id"))
+                .containsExactly("2", "4");
+        try (RESTCatalog lazy = connect(Map.of("snapshot-loading-mode", "refs"))) {
+            Table table = lazy.loadTable(name("events"));
+            assertThat(readIds(IcebergGenerics.read(table).useSnapshot(3))).containsExactly(1L, 2L, 3L);
+            assertThat(table.history()).hasSize(4);
+            table.newAppend().appendFile(write(table, 5)).commit();
+            assertThat(readIds(lazy.loadTable(name("events")))).containsExactly(1L, 2L, 3L, 4L, 5L);
+        }
     }
 
     @Test
