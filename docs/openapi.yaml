@@ -1058,7 +1058,7 @@ components:
     pageSize:
       name: pageSize
       in: query
-      description: An upper bound, itself at most 1,000
+      description: An upper bound, itself at most 1,000, or 10,000 for files
       schema: {type: integer}
     snapshot-id:
       name: snapshot-id

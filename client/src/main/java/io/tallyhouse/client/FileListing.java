@@ -1,12 +1,14 @@
 package io.tallyhouse.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.FluentIterable;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.ContentFiles;
+import io.tallyhouse.model.catalog.FilePages;
+import io.tallyhouse.model.catalog.ListedFilePage;
 import java.time.DateTimeException;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -14,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -28,25 +28,24 @@ import org.apache.iceberg.expressions.ExpressionParser;
 
 /** The files of one snapshot that may hold rows matching a filter, delete files first, fetched a page at a time. */
 public final class FileListing implements Iterable<ListedFile> {
-    private final Iterable<JsonNode> pages;
-    private final long snapshotId;
+    private final ListingPages pages;
+    private final TableId table;
     private final Schema schema;
     private final Map<Integer, PartitionSpec> specs = new HashMap<>();
 
     public FileListing(Rest rest, Route route, Expression filter) {
         boolean all = filter.op() == Expression.Operation.TRUE;
-        pages = rest.pages(all ? route : route.with("filter", json(rest, route, filter)));
-        JsonNode first = pages.iterator().next();
-        snapshotId = first.required("snapshot-id").asLong();
-        schema = SchemaParser.fromJson(first.required("schema"));
-        for (JsonNode json : first.required("partition-specs")) {
+        pages = new ListingPages(rest, all ? route : route.with("filter", json(rest, route, filter)));
+        table = TableId.parse(pages.first().getTableUuid()).orElseThrow();
+        schema = SchemaParser.fromJson(pages.first().getSchemaJson());
+        for (String json : pages.first().getSpecJsonList()) {
             PartitionSpec spec = PartitionSpecParser.fromJson(schema, json);
             specs.put(spec.specId(), spec);
         }
     }
 
     public long snapshotId() {
-        return snapshotId;
+        return pages.first().getSnapshotId();
     }
 
     public Schema schema() {
@@ -55,9 +54,12 @@ public final class FileListing implements Iterable<ListedFile> {
 
     @Override
     public Iterator<ListedFile> iterator() {
+        ContentFiles files = new ContentFiles(table, this::spec);
         return FluentIterable.from(pages)
-                .transformAndConcat(page -> Iterables.concat(page.path("delete-files"), page.path("data-files")))
-                .transform(this::parse)
+                .transformAndConcat(ListedFilePage::getFilesList)
+                .transform(FilePages::entry)
+                .transform(entry ->
+                        new ListedFile(files.of(entry), spec(entry.getSpecId()), entry.getDataSequenceNumber()))
                 .iterator();
     }
 
@@ -89,11 +91,7 @@ public final class FileListing implements Iterable<ListedFile> {
         }
     }
 
-    private ListedFile parse(JsonNode json) {
-        ContentFile<?> file = ContentFileParser.fromJson(json, specs);
-        return new ListedFile(
-                file,
-                Objects.requireNonNull(specs.get(file.specId())),
-                json.required("data-sequence-number").asLong());
+    private PartitionSpec spec(int specId) {
+        return Objects.requireNonNull(specs.get(specId));
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.scale;
 
+import com.google.common.base.Preconditions;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Latency;
@@ -17,6 +18,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.apache.iceberg.expressions.Expressions;
 
@@ -24,6 +26,7 @@ import org.apache.iceberg.expressions.Expressions;
  * One table with a very long history against a new one, which take commits side by side.
  *
  * @param listLastDay as the Java client sees it, with every page fetched and parsed
+ * @param listPage the same for the last {@value #PAGE_FILES} files, chosen by their bounds
  */
 public record LargestTable(
         long snapshots,
@@ -34,12 +37,15 @@ public record LargestTable(
         long lastDayFiles,
         long listedFiles,
         Latency listLastDay,
+        Latency listPage,
         Verdict check) {
     private static final int FULL_SNAPSHOTS = 1_000_000;
     private static final int FILES_PER_SNAPSHOT = 10;
     private static final Duration BETWEEN_FILES = Duration.ofSeconds(3);
     private static final int BUSY_COMMITS_PER_OWN = 10;
-    private static final int LISTINGS = 10;
+    private static final int WARM_UP_LISTINGS = 20;
+    private static final int LISTINGS = 100;
+    private static final int PAGE_FILES = 1000;
 
     public static LargestTable measure(Target target, Growth growth, Workload busy, double factor)
             throws InterruptedException {
@@ -50,13 +56,14 @@ public record LargestTable(
                 growth.addTable("largest", new Seeder.History(snapshots, FILES_PER_SNAPSHOT, BETWEEN_FILES));
         Fleet.Member small = growth.addTable("small", new Seeder.History(1, 1, BETWEEN_FILES));
 
-        LongStream.Builder listingNanos = LongStream.builder();
-        long listed = 0;
-        for (int listing = 0; listing < LISTINGS; listing++) {
-            long startNanos = System.nanoTime();
-            listed = listLastDay(large.table());
-            listingNanos.add(System.nanoTime() - startNanos);
-        }
+        long dayStartMicros = Plan.startOfDayMicros(-1);
+        long pageStartMicros =
+                Plan.startOfDayMicros(0) - TimeUnit.MICROSECONDS.convert(BETWEEN_FILES.multipliedBy(PAGE_FILES));
+        Latency listLastDay = time(() -> listSince(large.table(), dayStartMicros));
+        Latency listPage = time(() -> listSince(large.table(), pageStartMicros));
+        long listed = listSince(large.table(), dayStartMicros);
+        long listedOfPage = listSince(large.table(), pageStartMicros);
+        Preconditions.checkState(listedOfPage == Math.min(files, PAGE_FILES), "%s files were listed", listedOfPage);
 
         int rate = Math.ceilDiv(busy.rate(), BUSY_COMMITS_PER_OWN);
         Plan plan = new Plan(IdleTables.evenly(2, rate, busy.warmUpSeconds(), busy));
@@ -74,7 +81,8 @@ public record LargestTable(
                 onLarge.p99Ms() / onSmall.p99Ms(),
                 Math.min(files, Duration.ofDays(1).dividedBy(BETWEEN_FILES)),
                 listed,
-                Latency.of(listingNanos.build()),
+                listLastDay,
+                listPage,
                 run.check(plan.startMicros()));
     }
 
@@ -89,11 +97,24 @@ public record LargestTable(
         WriterReport.line(out, "p99 ratio", String.format(Locale.ROOT, "%.2f", p99Ratio));
         WriterReport.line(out, "last day", "%,d of its %,d files listed".formatted(listedFiles, lastDayFiles));
         WriterReport.line(out, "listing", listLastDay);
+        WriterReport.line(out, "1,000 files", listPage);
         WriterReport.line(out, "check", check);
     }
 
-    private static long listLastDay(Table table) {
-        return table.files(Expressions.greaterThanOrEqual(EventFile.TIME_COLUMN, Plan.startOfDayMicros(-1))).stream()
+    private static Latency time(Runnable listing) {
+        LongStream.Builder nanos = LongStream.builder();
+        for (int round = -WARM_UP_LISTINGS; round < LISTINGS; round++) {
+            long startNanos = System.nanoTime();
+            listing.run();
+            if (round >= 0) {
+                nanos.add(System.nanoTime() - startNanos);
+            }
+        }
+        return Latency.of(nanos.build());
+    }
+
+    private static long listSince(Table table, long micros) {
+        return table.files(Expressions.greaterThanOrEqual(EventFile.TIME_COLUMN, micros)).stream()
                 .count();
     }
 }

@@ -13,6 +13,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
@@ -128,8 +129,8 @@ final class ShardTables implements Tables {
     }
 
     @Override
-    public FilePage files(TableRef table, FileScan scan) {
-        return shards.read(query(target(table)).setFiles(scan)).getFiles();
+    public EncodedFilePage encodedFiles(TableRef table, FileScan scan) {
+        return shards.read(query(target(table)).setFiles(scan)).getEncodedFiles();
     }
 
     @Override

@@ -107,12 +107,28 @@ public final class Rest {
             case byte[] encoded -> encoded;
             default -> Json.write(body);
         };
-        return Json.read(exchange(method, route, json, resend, key));
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .method(method, BodyPublishers.ofByteArray(json))
+                .header("Content-Type", "application/json");
+        if (resend == Resend.WITH_KEY) {
+            request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key.toString());
+        }
+        return Json.read(send(request, route, resend, json.length).body());
     }
 
     /** For a reply that is not JSON. */
     public byte[] getBytes(Route route) {
-        return exchange("GET", route, NO_BODY, Resend.FREELY, UUIDUtil.generateUuidV7());
+        return send(HttpRequest.newBuilder(), route, Resend.FREELY, 0).body();
+    }
+
+    /** For a route that answers in several forms. */
+    public byte[] get(Route route, String mediaType) {
+        HttpResponse<byte[]> reply =
+                send(HttpRequest.newBuilder().header("Accept", mediaType), route, Resend.FREELY, 0);
+        if (!reply.headers().allValues("Content-Type").contains(mediaType)) {
+            throw Failure.UNSUPPORTED.because(reply.uri() + " did not answer with " + mediaType);
+        }
+        return reply.body();
     }
 
     /** The failure that an error's status and type stand for. */
@@ -121,19 +137,6 @@ public final class Rest {
                 .filter(failure -> failure.httpStatus() == status)
                 .min(Comparator.comparing(failure -> !failure.errorType().equals(type)))
                 .orElse(status < 500 ? Failure.INVALID : Failure.UNKNOWN);
-    }
-
-    private byte[] exchange(String method, Route route, byte[] json, Resend resend, UUID key) {
-        Token token = tokens.get();
-        try {
-            return send(method, route, json, resend, key, token);
-        } catch (RequestException refused) {
-            if (refused.failure() != Failure.UNAUTHENTICATED) {
-                throw refused;
-            }
-            tokens.discard(token);
-            return send(method, route, json, resend, key, tokens.get());
-        }
     }
 
     /** The first page is fetched now, and each later one when it is reached. */
@@ -163,24 +166,32 @@ public final class Rest {
         return Streams.stream(Iterables.concat(Iterables.transform(pages(route), page -> page.required(field))));
     }
 
-    private byte[] send(String method, Route route, byte[] json, Resend resend, UUID key, Token token) {
-        HttpRequest.Builder request = HttpRequest.newBuilder()
-                .method(method, BodyPublishers.ofByteArray(json))
-                .header("Authorization", "Bearer " + token.value())
-                .header("Content-Type", "application/json");
-        if (resend == Resend.WITH_KEY) {
-            request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key.toString());
+    private HttpResponse<byte[]> send(HttpRequest.Builder request, Route route, Resend resend, int bodyBytes) {
+        Token token = tokens.get();
+        try {
+            return send(request, route, resend, bodyBytes, token);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.UNAUTHENTICATED) {
+                throw refused;
+            }
+            tokens.discard(token);
+            return send(request, route, resend, bodyBytes, tokens.get());
         }
+    }
+
+    private HttpResponse<byte[]> send(
+            HttpRequest.Builder request, Route route, Resend resend, int bodyBytes, Token token) {
+        request.setHeader("Authorization", "Bearer " + token.value());
         HttpResponse<byte[]> reply = nodes.send(
                 urls,
                 new Exchange(
                         resend,
-                        work.plus(Exchange.timeToMove(json.length)),
+                        work.plus(Exchange.timeToMove(bodyBytes)),
                         leader,
                         node -> request.uri(URI.create(node + route.toString())).build(),
                         Rest::refusal));
         reply.headers().firstValue(LEADER_HEADER).ifPresent(url -> leader = URI.create(url));
-        return reply.body();
+        return reply;
     }
 
     private static Token fetchToken(Nodes nodes, List<URI> urls, String form) {

@@ -3,28 +3,34 @@ package io.tallyhouse.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.ListedFilePage;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 
 /** One page of a snapshot's files, with the schema and specs that it takes to read them. */
 public record FileListing(Tables tables, Paging paging) {
+    private static final int MAX_PAGE_FILES = 10_000;
+
     /**
      * @param listing tells this listing's page tokens from another's
      * @param snapshot asked only for the first page; empty means the head
@@ -36,32 +42,50 @@ public record FileListing(Tables tables, Paging paging) {
             Json.parse(filter.getBytes(UTF_8), "the filter");
         }
         String scope = Paging.scope(request, listing);
-        FileScan.Builder scan = FileScan.newBuilder().setFilterJson(filter).setLimit(Paging.pageSize(request));
+        FileScan.Builder scan =
+                FileScan.newBuilder().setFilterJson(filter).setLimit(Paging.pageSize(request, MAX_PAGE_FILES));
         request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
         paging.position(request, scope)
                 .map(bytes -> TablePosition.decode(bytes).within(table))
                 .ifPresentOrElse(
                         position -> scan.setSnapshotId(position.snapshotId()).setPageToken(position.shardToken()),
                         () -> snapshot.get().ifPresent(scan::setSnapshotId));
-        FilePage page = tables.files(table, scan.build());
+        EncodedFilePage page = tables.encodedFiles(table, scan.build());
         // Read after the files, so that it knows the spec of each.
         TableLayout layout =
                 tables.layout(table.id(), tables.head(TableRef.byId(table.id())).getDefinitionVersion());
+        String nextToken = page.getNextPageToken().isEmpty()
+                ? ""
+                : paging.token(
+                        scope, new TablePosition(table.id(), page.getSnapshotId(), page.getNextPageToken()).encode());
+        return request.header("Accept")
+                        .filter(types -> types.contains(FilePages.MEDIA_TYPE))
+                        .isPresent()
+                ? binary(table.id(), layout, page, nextToken)
+                : json(table.id(), layout, FilePages.parse(page), nextToken);
+    }
+
+    private static Response binary(TableId table, TableLayout layout, EncodedFilePage page, String nextToken) {
+        ListedFilePage.Builder reply = ListedFilePage.newBuilder()
+                .setSnapshotId(page.getSnapshotId())
+                .addAllFiles(page.getFilesList())
+                .setNextPageToken(nextToken)
+                .setTableUuid(table.toString())
+                .setSchemaJson(SchemaParser.toJson(layout.schema()));
+        layout.specs().values().forEach(spec -> reply.addSpecJson(PartitionSpecParser.toJson(spec)));
+        return Response.of(200, FilePages.MEDIA_TYPE, reply.build().toByteArray());
+    }
+
+    private static Response json(TableId table, TableLayout layout, FilePage page, String nextToken) {
         return Response.streamed(json -> {
+            FileJson files = new FileJson(TablePaths.uri(table, ""), layout, json);
             json.writeStartObject();
             json.writeNumberField("snapshot-id", page.getSnapshotId());
             writeLayout(layout, json);
-            writeFiles(
-                    "data-files", page.getFilesList().stream().filter(FileListing::isData), table.id(), layout, json);
-            writeFiles(
-                    "delete-files",
-                    page.getFilesList().stream().filter(file -> !isData(file)),
-                    table.id(),
-                    layout,
-                    json);
-            if (!page.getNextPageToken().isEmpty()) {
-                TablePosition next = new TablePosition(table.id(), page.getSnapshotId(), page.getNextPageToken());
-                json.writeStringField("next-page-token", paging.token(scope, next.encode()));
+            files.writeAll("data-files", Iterables.filter(page.getFilesList(), FileListing::isData));
+            files.writeAll("delete-files", Iterables.filter(page.getFilesList(), file -> !isData(file)));
+            if (!nextToken.isEmpty()) {
+                json.writeStringField("next-page-token", nextToken);
             }
             json.writeEndObject();
         });
@@ -73,16 +97,6 @@ public record FileListing(Tables tables, Paging paging) {
         json.writeArrayFieldStart("partition-specs");
         for (PartitionSpec spec : layout.specs().values()) {
             PartitionSpecParser.toJson(spec, json);
-        }
-        json.writeEndArray();
-    }
-
-    private static void writeFiles(
-            String field, Stream<FileEntry> files, TableId table, TableLayout layout, JsonGenerator json)
-            throws IOException {
-        json.writeArrayFieldStart(field);
-        for (FileEntry file : files.toList()) {
-            FileJson.write(table, layout, file, json);
         }
         json.writeEndArray();
     }

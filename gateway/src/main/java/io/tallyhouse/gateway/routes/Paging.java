@@ -51,11 +51,15 @@ public final class Paging {
     }
 
     static int pageSize(Request request) {
+        return pageSize(request, Page.MAX_ITEMS);
+    }
+
+    static int pageSize(Request request, int most) {
         long size = request.queryNumber("pageSize").orElse(Page.MAX_ITEMS);
         if (size == 0) {
             throw Failure.INVALID.because("pageSize must be at least 1");
         }
-        return (int) Math.min(size, Page.MAX_ITEMS);
+        return (int) Math.min(size, most);
     }
 
     static String scope(Request request, String listing) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
-import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -48,6 +48,7 @@ final class SnapshotRenderer {
     private final TableLayout layout;
     private final Snapshot snapshot;
     private final Changes changes;
+    private final ContentFiles files;
 
     private final List<ManifestFile> manifests = new ArrayList<>();
     private final Uploads uploads = new Uploads();
@@ -61,6 +62,7 @@ final class SnapshotRenderer {
         this.layout = layout;
         this.snapshot = snapshot;
         this.changes = changes;
+        this.files = new ContentFiles(table, layout::spec);
     }
 
     /** The files, all stored, and the note that makes them the snapshot's once the catalog has it. */
@@ -75,7 +77,7 @@ final class SnapshotRenderer {
                     ChangeScan.Direction.REMOVED,
                     snapshot.getId() - 1,
                     snapshot.getId(),
-                    entry -> openFor(entry).deleted(FileEntries.toContentFile(table, layout, entry), entry));
+                    entry -> openFor(entry).deleted(files.of(entry), entry));
             finishOpen();
         }
         // Newest first, as Iceberg's writers order them.
@@ -157,7 +159,7 @@ final class SnapshotRenderer {
             if (entry.getRemovedSnapshot() != 0 && entry.getRemovedSnapshot() <= snapshot.getId()) {
                 return;
             }
-            ContentFile<?> file = FileEntries.toContentFile(table, layout, entry);
+            ContentFile<?> file = files.of(entry);
             if (entry.getAddedSnapshot() == snapshot.getId()) {
                 openFor(entry).added(file, entry);
             } else {

@@ -1,11 +1,9 @@
 package io.tallyhouse.model.catalog;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,12 +12,10 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.jspecify.annotations.Nullable;
 
 /** Converts between Iceberg's description of a file and the catalog's. Sequence numbers are the caller's to carry. */
 public final class FileEntries {
@@ -66,24 +62,9 @@ public final class FileEntries {
         return entry.build();
     }
 
-    public static ContentFile<?> toContentFile(TableId table, TableLayout layout, FileEntry entry) {
-        return entry.getKind() == FileKind.DATA ? toDataFile(table, layout, entry) : toDeleteFile(table, layout, entry);
-    }
-
+    /** For many files, use one {@link ContentFiles}. */
     public static DataFile toDataFile(TableId table, TableLayout layout, FileEntry entry) {
-        PartitionSpec spec = layout.spec(entry.getSpecId());
-        DataFiles.Builder file = DataFiles.builder(spec)
-                .withPath(TablePaths.uri(table, entry.getPath()))
-                .withFormat(format(entry))
-                .withPartition(Partitions.decode(spec, entry.getPartition()))
-                .withFileSizeInBytes(entry.getSizeBytes())
-                .withMetrics(FileMetrics.toIceberg(entry))
-                .withSplitOffsets(splitOffsets(entry))
-                .withEncryptionKeyMetadata(keyMetadata(entry));
-        if (entry.hasSortOrderId()) {
-            file.withSortOrderId(entry.getSortOrderId());
-        }
-        return file.build();
+        return new ContentFiles(table, layout::spec).data(entry);
     }
 
     /** Enough of a data file to judge by these columns' statistics, and far cheaper to make than the whole. */
@@ -101,23 +82,7 @@ public final class FileEntries {
     }
 
     public static DeleteFile toDeleteFile(TableId table, TableLayout layout, FileEntry entry) {
-        PartitionSpec spec = layout.spec(entry.getSpecId());
-        FileMetadata.Builder file = FileMetadata.deleteFileBuilder(spec)
-                .withPath(TablePaths.uri(table, entry.getPath()))
-                .withFormat(format(entry))
-                .withPartition(Partitions.decode(spec, entry.getPartition()))
-                .withFileSizeInBytes(entry.getSizeBytes())
-                .withMetrics(FileMetrics.toIceberg(entry))
-                .withSplitOffsets(splitOffsets(entry))
-                .withEncryptionKeyMetadata(keyMetadata(entry));
-        if (entry.getKind() == FileKind.EQUALITY_DELETES) {
-            return file.ofEqualityDeletes(Ints.toArray(entry.getEqualityIdsList()))
-                    .build();
-        }
-        if (!entry.getReferencedPath().isEmpty()) {
-            file.withReferencedDataFile(TablePaths.uri(table, entry.getReferencedPath()));
-        }
-        return file.ofPositionDeletes().build();
+        return new ContentFiles(table, layout::spec).deletes(entry);
     }
 
     public static FileFormat format(FileEntry entry) {
@@ -161,16 +126,6 @@ public final class FileEntries {
         entry.setKind(FileKind.EQUALITY_DELETES)
                 .addAllEqualityIds(ids)
                 .addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
-    }
-
-    private static @Nullable List<Long> splitOffsets(FileEntry entry) {
-        return entry.getSplitOffsetsCount() == 0 ? null : entry.getSplitOffsetsList();
-    }
-
-    private static @Nullable ByteBuffer keyMetadata(FileEntry entry) {
-        return entry.getKeyMetadata().isEmpty()
-                ? null
-                : ByteBuffer.wrap(entry.getKeyMetadata().toByteArray());
     }
 
     private static void require(boolean condition, ContentFile<?> file, String problem) {

@@ -14,6 +14,7 @@ import java.util.UUID;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -56,9 +57,14 @@ public final class Partitions {
         return out.toByteArray();
     }
 
-    /** In Iceberg's internal types. A field whose source column has been dropped is null. */
+    /** Costs an Avro schema, which Iceberg builds for each new {@code PartitionData}: not for use on each file. */
     public static PartitionData decode(PartitionSpec spec, ByteString encoded) {
-        PartitionData partition = new PartitionData(spec.partitionType());
+        return new PartitionData(spec.partitionType()).copyFor(values(spec, encoded));
+    }
+
+    /** In Iceberg's internal types. A field whose source column has been dropped is null. */
+    public static StructLike values(PartitionSpec spec, ByteString encoded) {
+        StructLike partition = GenericRecord.create(spec.partitionType());
         List<Types.NestedField> fields = spec.partitionType().fields();
         ByteBuffer in = encoded.asReadOnlyByteBuffer();
         for (int position = 0; in.hasRemaining(); position++) {

@@ -40,7 +40,11 @@ public interface Tables {
     /** The snapshot that was current at a wall time; {@code EXPIRED} if it is no longer retained. */
     Snapshot snapshotAt(TableRef table, long timestampMs);
 
-    FilePage files(TableRef table, FileScan scan);
+    EncodedFilePage encodedFiles(TableRef table, FileScan scan);
+
+    default FilePage files(TableRef table, FileScan scan) {
+        return FilePages.parse(encodedFiles(table, scan));
+    }
 
     FilePage changes(TableId table, ChangeScan scan);
 

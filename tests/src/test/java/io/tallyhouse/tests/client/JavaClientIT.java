@@ -18,17 +18,23 @@ import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -41,6 +47,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -190,6 +197,38 @@ class JavaClientIT {
             leader.resume();
             CLUSTER.restartAndSettle();
         }
+    }
+
+    @Test
+    void aListingOfSeveralPagesGivesEachFileOnceAsItWasCommitted() {
+        PartitionSpec spec =
+                PartitionSpec.builderFor(Events.SCHEMA).truncate("id", 1000).build();
+        Table table = tenant.createTable(name("many"), Events.SCHEMA, spec, UNCOMPACTED);
+        List<DataFile> files = LongStream.range(0, 5000)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(64, id -> {
+                    String path = table.location() + "/data/" + id + ".parquet";
+                    table.storage().put(path, new byte[1]);
+                    Map<Integer, ByteBuffer> bound = Map.of(1, Conversions.toByteBuffer(Types.LongType.get(), id));
+                    return DataFiles.builder(spec)
+                            .withPath(path)
+                            .withPartitionValues(List.of(Long.toString(id - id % 1000)))
+                            .withFileSizeInBytes(1)
+                            .withMetrics(new Metrics(1L, null, Map.of(1, 1L), Map.of(1, 0L), null, bound, bound))
+                            .withSplitOffsets(id % 2 == 0 ? List.of(0L) : null)
+                            .build();
+                }))
+                .toList();
+        table.commit(Commit.append(files));
+
+        // The filter cuts through the first partition, and takes the others whole.
+        var listing = table.files(Expressions.greaterThanOrEqual("id", 500));
+        table.commit(
+                Commit.delete(List.of(), List.of(files.getLast().location())).readAt(1));
+
+        Function<DataFile, String> json = file -> ContentFileParser.toJson(file, spec);
+        assertThat(listing.dataFiles().stream().map(json))
+                .containsExactlyElementsOf(files.stream().skip(500).map(json).toList());
     }
 
     @Test

@@ -1,7 +1,8 @@
 package io.tallyhouse.catalog.table.state;
 
 import com.google.common.primitives.Bytes;
-import io.tallyhouse.model.catalog.FileEntry;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,8 +45,12 @@ final class EntryCursor implements AutoCloseable {
         return current().entryKey;
     }
 
-    FileEntry entry() {
-        return Messages.parse(FileEntry.parser(), current().rows.value());
+    ByteString encodedEntry() {
+        return UnsafeByteOperations.unsafeWrap(current().rows.value());
+    }
+
+    boolean isLive() {
+        return current().equals(sources.getFirst());
     }
 
     void next() {

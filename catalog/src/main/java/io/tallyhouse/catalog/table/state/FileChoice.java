@@ -8,5 +8,10 @@ interface FileChoice {
     /** Null if the partition may hold wanted files; otherwise a later entry key to go on from. */
     byte @Nullable [] skip(byte[] partitionPrefix);
 
+    /** Whether a partition that is not skipped decides for all its files, which then need not be parsed. */
+    default boolean wantsAll(byte[] partitionPrefix) {
+        return false;
+    }
+
     boolean wants(FileEntry file);
 }

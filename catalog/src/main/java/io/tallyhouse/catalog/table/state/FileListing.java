@@ -6,8 +6,9 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class FileListing {
             .<LayoutVersion, TableLayout>weigher((version, layout) -> layout.estimatedBytes())
             .build();
 
-    FilePage files(TableView table, FileScan scan, boolean pinnedWillDo) {
+    EncodedFilePage files(TableView table, FileScan scan, boolean pinnedWillDo) {
         byte[] token = scan.getPageToken().toByteArray();
         long snapshotId = snapshotOf(table, scan, token);
         History.require(table, snapshotId, pinnedWillDo);
@@ -45,10 +46,11 @@ final class FileListing {
         }
     }
 
-    private static FilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
+    private static EncodedFilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
         PageBudget budget = new PageBudget(scan.getLimit());
-        FilePage.Builder page = FilePage.newBuilder().setSnapshotId(snapshotId);
+        EncodedFilePage.Builder page = EncodedFilePage.newBuilder().setSnapshotId(snapshotId);
         byte[] wantedPartition = null;
+        List<FileChoice> undecided = choices;
         byte[] entryKey = cursor.entryKey();
         for (; entryKey != null && budget.hasRoom(); entryKey = cursor.entryKey()) {
             byte[] partition = EntryKeys.partitionPrefix(entryKey);
@@ -69,11 +71,16 @@ final class FileListing {
                 cursor.seek(skipTo);
                 continue;
             }
-            wantedPartition = partition;
-            FileEntry file = cursor.entry();
-            boolean inSnapshot = file.getRemovedSnapshot() == 0 || file.getRemovedSnapshot() > snapshotId;
-            if (inSnapshot && choices.stream().allMatch(choice -> choice.wants(file))) {
-                page.addFiles(budget.take(file));
+            if (!Arrays.equals(partition, wantedPartition)) {
+                wantedPartition = partition;
+                undecided = choices.stream()
+                        .filter(choice -> !choice.wantsAll(partition))
+                        .toList();
+            }
+            ByteString file = cursor.encodedEntry();
+            if ((cursor.isLive() && undecided.isEmpty()) || isWanted(FilePages.entry(file), snapshotId, undecided)) {
+                page.addFiles(file);
+                budget.take(file.size());
             } else {
                 budget.skip();
             }
@@ -84,6 +91,11 @@ final class FileListing {
                     new Key().addLong(snapshotId).add(entryKey).bytes()));
         }
         return page.build();
+    }
+
+    private static boolean isWanted(FileEntry file, long snapshotId, List<FileChoice> choices) {
+        return (file.getRemovedSnapshot() == 0 || file.getRemovedSnapshot() > snapshotId)
+                && choices.stream().allMatch(choice -> choice.wants(file));
     }
 
     private static byte @Nullable [] skip(List<FileChoice> choices, byte[] partition) {

@@ -27,9 +27,13 @@ final class PageBudget {
     }
 
     <T extends MessageLite> T take(T item) {
-        items--;
-        bytes -= item.getSerializedSize();
+        take(item.getSerializedSize());
         return item;
+    }
+
+    void take(int itemBytes) {
+        items--;
+        bytes -= itemBytes;
     }
 
     void skip() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The files that may hold rows matching an expression, judged by partition and then by column bounds. */
 final class RowFilter implements FileChoice {
-    private record SpecFilter(PartitionSpec spec, Evaluator evaluator, LeadingRange range) {}
+    private record SpecFilter(PartitionSpec spec, Evaluator someRows, Evaluator allRows, LeadingRange range) {}
 
     private final TableLayout layout;
     private final Expression filter;
@@ -75,7 +75,16 @@ final class RowFilter implements FileChoice {
         if (spec.range().endsBefore(values)) {
             return specPrefix.end();
         }
-        return spec.evaluator().eval(Partitions.decode(spec.spec(), values)) ? null : Key.after(partitionPrefix);
+        return spec.someRows().eval(Partitions.values(spec.spec(), values)) ? null : Key.after(partitionPrefix);
+    }
+
+    @Override
+    public boolean wantsAll(byte[] partitionPrefix) {
+        if (!EntryKeys.isPartitioned(partitionPrefix)) {
+            return false;
+        }
+        SpecFilter spec = specs.computeIfAbsent(EntryKeys.specId(partitionPrefix), this::project);
+        return spec.allRows().eval(Partitions.values(spec.spec(), EntryKeys.partitionValues(partitionPrefix)));
     }
 
     /** A delete file's bounds do not describe the rows that it deletes, so only its partition can rule it out. */
@@ -93,6 +102,8 @@ final class RowFilter implements FileChoice {
         return new SpecFilter(
                 spec,
                 new Evaluator(spec.partitionType(), projected, true),
+                new Evaluator(
+                        spec.partitionType(), Projections.strict(spec, true).project(filter), true),
                 LeadingRange.of(
                         Binder.bind(spec.partitionType(), projected, true),
                         spec.fields().getFirst().fieldId()));

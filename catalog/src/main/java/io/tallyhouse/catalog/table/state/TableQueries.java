@@ -72,7 +72,7 @@ final class TableQueries {
                 yield reply.addSnapshots(History.snapshot(table, query.getSnapshot()));
             }
             case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(History.at(table, query.getSnapshotAtWallMs()));
-            case FILES -> reply.setFiles(listing.files(table, query.getFiles(), byId));
+            case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setFiles(ChangeListing.changes(table, query.getChanges()));
             case STATISTICS -> reply.setHead(table.row.getHead()).addAllColumns(ColumnSums.stored(table));
             case LATEST_RENDERING -> {

@@ -1,0 +1,60 @@
+package io.tallyhouse.client;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Route;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.catalog.FilePages;
+import io.tallyhouse.model.catalog.ListedFilePage;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A listing's pages. The first is fetched at once, and each later one while the caller reads the one before. */
+final class ListingPages implements Iterable<ListedFilePage> {
+    private static final int PAGE_FILES = 4096;
+
+    private final Rest rest;
+    private final Route route;
+    private final ListedFilePage first;
+
+    ListingPages(Rest rest, Route route) {
+        this.rest = rest;
+        this.route = route.with("pageSize", PAGE_FILES);
+        this.first = fetch("");
+    }
+
+    ListedFilePage first() {
+        return first;
+    }
+
+    @Override
+    public Iterator<ListedFilePage> iterator() {
+        return new AbstractIterator<>() {
+            private @Nullable CompletableFuture<ListedFilePage> coming = CompletableFuture.completedFuture(first);
+
+            @Override
+            protected @Nullable ListedFilePage computeNext() {
+                if (coming == null) {
+                    return endOfData();
+                }
+                ListedFilePage page = Futures.await(coming);
+                String token = page.getNextPageToken();
+                coming = token.isEmpty()
+                        ? null
+                        : CompletableFuture.supplyAsync(() -> fetch(token), Thread::startVirtualThread);
+                return page;
+            }
+        };
+    }
+
+    private ListedFilePage fetch(String token) {
+        try {
+            return ListedFilePage.parseFrom(rest.get(route.with("pageToken", token), FilePages.MEDIA_TYPE));
+        } catch (InvalidProtocolBufferException malformed) {
+            throw new UncheckedIOException("the reply is not a page of files", malformed);
+        }
+    }
+}
