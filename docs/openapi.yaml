@@ -5,7 +5,8 @@ info:
   license: {name: Apache 2.0, identifier: Apache-2.0}
   description: >-
     Every route of every node. Those tagged "iceberg" follow Apache Iceberg's REST catalog specification, which defines
-    the bodies that are only named here. api.md explains the rules that the routes share.
+    the bodies that are only named here. api.md explains the rules that the routes share. A tenant's GET or HEAD needs
+    the role read, and its other methods the role write, unless x-role says otherwise.
 security:
   - tenant: []
 paths:
@@ -312,6 +313,7 @@ paths:
       - $ref: '#/components/parameters/namespace'
       - $ref: '#/components/parameters/table'
     post:
+      x-role: read
       tags: [iceberg]
       summary: Plan a scan
       requestBody:
@@ -329,6 +331,7 @@ paths:
       - $ref: '#/components/parameters/namespace'
       - $ref: '#/components/parameters/table'
     post:
+      x-role: read
       tags: [iceberg]
       summary: Fetch more tasks of a planned scan
       requestBody:
@@ -346,6 +349,7 @@ paths:
       - $ref: '#/components/parameters/namespace'
       - $ref: '#/components/parameters/table'
     post:
+      x-role: read
       tags: [iceberg]
       summary: Accept an engine's report and discard it
       requestBody:
@@ -592,6 +596,7 @@ paths:
       - $ref: '#/components/parameters/namespace'
       - $ref: '#/components/parameters/table'
     post:
+      x-role: read
       tags: [pins]
       summary: Pin a snapshot, by default the head
       parameters:
@@ -610,6 +615,7 @@ paths:
       - $ref: '#/components/parameters/prefix'
       - $ref: '#/components/parameters/pin-id'
     delete:
+      x-role: read
       tags: [pins]
       summary: Release a pin
       responses:
@@ -620,6 +626,7 @@ paths:
       - $ref: '#/components/parameters/prefix'
       - $ref: '#/components/parameters/pin-id'
     post:
+      x-role: read
       tags: [pins]
       summary: Extend a pin's lease from now
       requestBody:
@@ -714,6 +721,226 @@ paths:
           description: Tokens of the old secret end within a minute
           content: {application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/credentials:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    get:
+      tags: [admin]
+      summary: List the tenant's credentials
+      x-role: admin
+      responses:
+        '200':
+          description: In name order, without secrets
+          content: {application/json: {schema: {$ref: '#/components/schemas/CredentialList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [admin]
+      summary: Create a credential
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NewCredential'}
+      responses:
+        '200':
+          description: The only reply that shows the secret
+          content: {application/json: {schema: {$ref: '#/components/schemas/CredentialSecret'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/credentials/{credential}:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/credential'
+    delete:
+      tags: [admin]
+      summary: Revoke a credential
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      responses:
+        '204': {description: Its tokens and storage credentials end within a minute}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/credentials/{credential}/rotate:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/credential'
+    post:
+      tags: [admin]
+      summary: Give a credential a new secret
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Rotation'}
+      responses:
+        '200':
+          description: The only reply that shows the secret
+          content: {application/json: {schema: {$ref: '#/components/schemas/CredentialSecret'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/audit-log/admin:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    get:
+      tags: [admin]
+      summary: Read the log of changes to the tenant's access and retention
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Oldest first
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditLog'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/audit-log/ddl:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    get:
+      tags: [admin]
+      summary: Read the log of the tenant's DDL
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Oldest first
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditLog'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/credentials:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: List the tenant's credentials
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: In name order, without secrets
+          content: {application/json: {schema: {$ref: '#/components/schemas/CredentialList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [admin]
+      summary: Create a credential
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NewCredential'}
+      responses:
+        '200':
+          description: The only reply that shows the secret
+          content: {application/json: {schema: {$ref: '#/components/schemas/CredentialSecret'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/credentials/{credential}:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+      - $ref: '#/components/parameters/credential'
+    delete:
+      tags: [admin]
+      summary: Revoke a credential
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      responses:
+        '204': {description: Its tokens and storage credentials end within a minute}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/credentials/{credential}/rotate:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+      - $ref: '#/components/parameters/credential'
+    post:
+      tags: [admin]
+      summary: Give a credential a new secret
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Rotation'}
+      responses:
+        '200':
+          description: The only reply that shows the secret
+          content: {application/json: {schema: {$ref: '#/components/schemas/CredentialSecret'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/audit-log/admin:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: Read the log of changes to the tenant's access and retention
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Oldest first
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditLog'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/audit-log/ddl:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: Read the log of the tenant's DDL
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Oldest first
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditLog'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/audit-log:
+    get:
+      tags: [admin]
+      summary: Read the log of the operator's acts
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Oldest first
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditLog'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/suspend:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    post:
+      tags: [admin]
+      summary: Lock a tenant out, and keep all that it has
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: Every port follows within a minute
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/resume:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    post:
+      tags: [admin]
+      summary: End a suspension
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: Every port follows within seconds
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/tenants/{tenant}/retention:
     parameters:
       - $ref: '#/components/parameters/tenant'
@@ -791,6 +1018,7 @@ paths:
     parameters:
       - $ref: '#/components/parameters/prefix'
     post:
+      x-role: read
       tags: [queries]
       summary: Submit one SQL statement
       parameters:
@@ -838,6 +1066,7 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
         default: {$ref: '#/components/responses/Error'}
     delete:
+      x-role: read
       tags: [queries]
       summary: Cancel a query; 409 once its write is committing
       responses:
@@ -1030,6 +1259,16 @@ components:
       in: path
       required: true
       schema: {type: string}
+    credential:
+      name: credential
+      in: path
+      required: true
+      schema: {type: string}
+    after:
+      name: after
+      in: query
+      description: Start after the entry with this sequence number
+      schema: {type: integer}
     Idempotency-Key:
       name: Idempotency-Key
       in: header
@@ -1429,7 +1668,61 @@ components:
       additionalProperties: false
       properties:
         name: {type: string}
-        state: {enum: [creating, active, deleting]}
+        state: {enum: [creating, active, suspended, deleting]}
+    NewCredential:
+      type: object
+      required: [credential, role]
+      additionalProperties: false
+      properties:
+        credential: {type: string, description: 'Its name: up to 63 letters, digits, dots, dashes and underscores'}
+        role: {enum: [read, write, admin]}
+    Rotation:
+      type: object
+      additionalProperties: false
+      properties:
+        overlap-seconds: {type: integer, default: 3600, maximum: 604800, description: How long the old secret goes on working}
+    TenantCredential:
+      type: object
+      required: [credential, role, client-id, secret-made-at-ms]
+      properties:
+        credential: {type: string}
+        role: {enum: [read, write, admin]}
+        client-id: {type: string}
+        secret-made-at-ms: {type: integer}
+        previous-secret-ends-at-ms: {type: integer}
+    CredentialList:
+      type: object
+      required: [credentials]
+      additionalProperties: false
+      properties:
+        credentials: {type: array, items: {$ref: '#/components/schemas/TenantCredential', unevaluatedProperties: false}}
+    CredentialSecret:
+      $ref: '#/components/schemas/TenantCredential'
+      required: [name, client-secret]
+      unevaluatedProperties: false
+      properties:
+        name: {type: string, description: The tenant's}
+        client-secret: {type: string}
+    AuditLog:
+      type: object
+      required: [entries]
+      additionalProperties: false
+      properties:
+        next-page-token: {type: string}
+        entries:
+          type: array
+          items:
+            type: object
+            required: [sequence, time-ms, actor, action, subject, detail, outcome]
+            additionalProperties: false
+            properties:
+              sequence: {type: integer}
+              time-ms: {type: integer}
+              actor: {type: string}
+              action: {type: string}
+              subject: {type: string}
+              detail: {type: string}
+              outcome: {enum: [done, refused, unknown]}
     Tenants:
       type: object
       required: [tenants]

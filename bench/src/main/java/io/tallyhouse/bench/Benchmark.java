@@ -112,7 +112,7 @@ abstract class Benchmark implements Callable<Integer> {
     private Target open() throws IOException, InterruptedException {
         PrintWriter progress = spec.commandLine().getErr();
         if (given.isGiven()) {
-            return Target.given(given.urls(), given.adminToken(), progress);
+            return Target.given(given.urls(), given.trust(), given.adminToken(), progress);
         }
         defaultSettings().forEach(settings::putIfAbsent);
         progress.printf("Starting %d nodes under %s%n", nodes, scratch);

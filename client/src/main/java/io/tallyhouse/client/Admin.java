@@ -56,9 +56,27 @@ public final class Admin {
         }
     }
 
-    /** The old secret stops working. */
+    /** Sets the secret of the tenant's first credential. The old one stops working. */
     public TenantCredentials replaceSecret(String tenant) {
         return Json.as(TenantCredentials.class, rest.send("POST", TENANTS.to(tenant, "secret"), null, Resend.NEVER));
+    }
+
+    public Access access(String tenant) {
+        return new Access(rest, TENANTS.to(tenant));
+    }
+
+    /** Within a minute no credential of the tenant works, on any port. It keeps all that it has. */
+    public void suspend(String tenant) {
+        rest.send("POST", TENANTS.to(tenant, "suspend"), null, Resend.NEVER);
+    }
+
+    public void resume(String tenant) {
+        rest.send("POST", TENANTS.to(tenant, "resume"), null, Resend.NEVER);
+    }
+
+    /** The operator's own acts, from the entry after this number. */
+    public Stream<AuditEntry> auditLog(long after) {
+        return AuditEntry.read(rest, ADMIN.to("audit-log"), after);
     }
 
     public void setRetention(String tenant, Retention retention) {

@@ -3,10 +3,12 @@ package io.tallyhouse.client;
 import io.tallyhouse.client.http.Nodes;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.Failure;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 
 /**
  * A connection to one cluster, safe to share between threads, as is everything reached through it.
@@ -18,12 +20,12 @@ public final class Tallyhouse implements AutoCloseable {
     private final List<URI> urls;
     private final Nodes nodes;
 
-    private Tallyhouse(List<URI> urls, Timeouts timeouts) {
+    private Tallyhouse(List<URI> urls, Timeouts timeouts, SSLContext trust) {
         if (urls.isEmpty()) {
             throw Failure.INVALID.because("the client needs the URL of at least one node");
         }
         this.urls = urls.stream().map(Tallyhouse::base).distinct().toList();
-        this.nodes = new Nodes(timeouts);
+        this.nodes = new Nodes(timeouts, trust);
     }
 
     /** Catalog calls go to these nodes and no others, so give them all. Nothing is sent yet. */
@@ -32,7 +34,12 @@ public final class Tallyhouse implements AutoCloseable {
     }
 
     public static Tallyhouse connect(List<URI> urls, Timeouts timeouts) {
-        return new Tallyhouse(urls, timeouts);
+        return connect(urls, timeouts, Trust.standard());
+    }
+
+    /** @param trust for the catalog and the store alike; see {@link Trust} */
+    public static Tallyhouse connect(List<URI> urls, Timeouts timeouts, SSLContext trust) {
+        return new Tallyhouse(urls, timeouts, trust);
     }
 
     public Admin admin(String adminToken) {

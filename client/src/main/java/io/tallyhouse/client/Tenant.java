@@ -38,6 +38,11 @@ public final class Tenant {
         return rest.token();
     }
 
+    /** Needs the admin role. */
+    public Access access() {
+        return new Access(rest, prefix());
+    }
+
     public Usage usage() {
         return Json.as(Usage.class, rest.get(prefix().to("usage")));
     }

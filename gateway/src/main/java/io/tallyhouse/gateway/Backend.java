@@ -1,6 +1,7 @@
 package io.tallyhouse.gateway;
 
 import io.tallyhouse.admission.Admission;
+import io.tallyhouse.catalog.home.AuditLog;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.http.Request;
@@ -10,6 +11,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What the routes work with. */
 public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock, Admission admission) {
@@ -27,5 +29,12 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
             }
             return call.apply(table);
         });
+    }
+
+    /** Runs a change to the definition of the table or view that the path names, with an entry in the audit log. */
+    public <T> T audited(Request request, String action, String detail, Supplier<T> change) {
+        TableName name = request.tableName();
+        String subject = String.join(".", name.getNamespaceList()) + "." + name.getName();
+        return home.auditLog().aroundDdl(request.tenant(), new AuditLog.Act(action, subject, detail), change);
     }
 }

@@ -1,21 +1,24 @@
 package io.tallyhouse.gateway;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.catalog.home.Tenants;
 import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.gateway.auth.Attribution;
 import io.tallyhouse.gateway.auth.ClientSecrets;
 import io.tallyhouse.gateway.auth.Guard;
-import io.tallyhouse.gateway.auth.Tokens;
 import io.tallyhouse.gateway.http.Dispatcher;
 import io.tallyhouse.gateway.http.HttpServer;
 import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.routes.AuditLogRoutes;
 import io.tallyhouse.gateway.routes.CommitRoutes;
 import io.tallyhouse.gateway.routes.ConfigRoutes;
 import io.tallyhouse.gateway.routes.CredentialRoutes;
 import io.tallyhouse.gateway.routes.FileListing;
 import io.tallyhouse.gateway.routes.HistoryRoutes;
+import io.tallyhouse.gateway.routes.KeyringRoutes;
 import io.tallyhouse.gateway.routes.LimitRoutes;
 import io.tallyhouse.gateway.routes.NameRoutes;
 import io.tallyhouse.gateway.routes.NamespaceRoutes;
@@ -29,6 +32,7 @@ import io.tallyhouse.gateway.routes.TenantRoutes;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.transport.Tls;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
@@ -36,19 +40,8 @@ import java.util.stream.Stream;
 
 /** A node's HTTP front: Iceberg's REST protocol, our extensions, and the operator's routes. */
 public final class Gateway implements AutoCloseable {
-    /** What the gateway signs with, and what an operator must show. */
-    public record Secrets(ClusterSecret cluster, String adminToken) {
-        public Secrets {
-            if (adminToken.isBlank()) {
-                throw new IllegalArgumentException("the admin token is empty");
-            }
-        }
-
-        @Override
-        public String toString() {
-            return "Secrets";
-        }
-    }
+    /** What the gateway signs with, checks callers with, and encrypts with. */
+    public record Security(ClusterSecret cluster, Guard guard, TenantPermits permits, Tls tls) {}
 
     private final Routes routes;
     private final HttpServer server;
@@ -63,18 +56,18 @@ public final class Gateway implements AutoCloseable {
             InetSocketAddress address,
             Backend backend,
             NodeView node,
-            Secrets secrets,
+            Security security,
             List<RouteSet> more,
             Settings settings,
             MeterRegistry metrics) {
         Tenants tenants = backend.home().tenants();
-        Tokens tokens = new Tokens(secrets.cluster(), settings.get(GatewaySettings.TOKEN_LIFETIME), backend.clock());
-        Guard guard = new Guard(tokens, secrets.adminToken(), tenants, backend.clock());
-        Paging paging = new Paging(secrets.cluster());
+        Guard guard = security.guard();
+        ClientSecrets secrets = new ClientSecrets(security.cluster(), new SecureRandom());
+        Paging paging = new Paging(security.cluster());
         FileListing files = new FileListing(backend.catalog().tables(), paging);
-        Routes routes = new Routes();
+        Routes routes = new Routes(new Attribution(guard, backend.home().auditLog())::wrap);
         List<RouteSet> own = List.of(
-                new CommitRoutes(backend, node, new UploadReceipts(secrets.cluster())),
+                new CommitRoutes(backend, node, new UploadReceipts(security.cluster())),
                 new TableRoutes(backend, node),
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),
@@ -82,10 +75,12 @@ public final class Gateway implements AutoCloseable {
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),
-                new OauthRoutes(tenants, tokens, backend.admission()),
+                new OauthRoutes(tenants, guard.tokens(), backend.admission()),
                 new LimitRoutes(backend),
                 new ConfigRoutes(backend.home().requestKeyLifetime()),
-                new TenantRoutes(tenants, new ClientSecrets(secrets.cluster(), new SecureRandom()), guard, paging),
+                new TenantRoutes(tenants, secrets, security.permits(), paging),
+                new KeyringRoutes(backend.home(), secrets, security.permits()),
+                new AuditLogRoutes(backend.home(), paging),
                 new NodeRoutes(node));
         Stream.concat(own.stream(), more.stream()).forEach(set -> set.addTo(routes));
         Dispatcher dispatcher = new Dispatcher(
@@ -99,6 +94,7 @@ public final class Gateway implements AutoCloseable {
                 routes,
                 new HttpServer(
                         address,
+                        security.tls(),
                         dispatcher,
                         settings.get(GatewaySettings.IDLE),
                         settings.get(GatewaySettings.MAX_CONNECTIONS)));

@@ -1,11 +1,12 @@
 package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.tallyhouse.catalog.home.Tenant;
+import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.Role;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
@@ -36,16 +37,21 @@ public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nod
         }
     }
 
-    /** The table must already allow writes until then: see {@code Commits.allowWrites} and {@code Pins.hold}. */
-    public Grant readWrite(Tenant tenant, TableId table, Instant expiresAt) {
-        Map<String, String> config = config(issuer.issue(table, Access.READ_WRITE, expiresAt));
+    /**
+     * As much as the client's role allows. The table must already allow writes until then: see {@code Commits.allowWrites} and {@code Pins.hold}.
+     */
+    public Grant forRole(Client client, TableId table, Instant expiresAt) {
+        Access access = client.role().includes(TenantRole.WRITE) ? Access.READ_WRITE : Access.READ;
+        Map<String, String> config = config(issuer.issue(client.secretId(), table, access, expiresAt));
         // By UUID, so that an engine's refresh still works after a rename or drop.
-        config.put("client.refresh-credentials-endpoint", "v1/" + tenant.name() + "/tables/" + table + "/credentials");
+        config.put(
+                "client.refresh-credentials-endpoint",
+                "v1/" + client.tenant().name() + "/tables/" + table + "/credentials");
         return new Grant(table, config);
     }
 
-    public Grant readOnly(TableId table, Instant expiresAt) {
-        return new Grant(table, config(issuer.issue(table, Access.READ, expiresAt)));
+    public Grant readOnly(Client client, TableId table, Instant expiresAt) {
+        return new Grant(table, config(issuer.issue(client.secretId(), table, Access.READ, expiresAt)));
     }
 
     private Map<String, String> config(StorageCredentials credentials) {

@@ -63,6 +63,17 @@ class EveryRouteTest {
     }
 
     @Test
+    void theReferenceStatesTheRoleThatEachRouteNeeds() {
+        routes(Audience.TENANT)
+                .forEach(route -> assertThat(OpenApi.operations()
+                                .get(route.toString())
+                                .path("x-role")
+                                .asText(route.toString().matches("(GET|HEAD) .*") ? "read" : "write"))
+                        .as(route.toString())
+                        .isEqualTo(route.role().key()));
+    }
+
+    @Test
     void underAnotherTenantsPrefixNothingShowsWhatExists() {
         List<Route> prefixed = routes(Audience.TENANT)
                 .filter(route -> route.template().contains("{prefix}"))

@@ -8,9 +8,13 @@ import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.auth.OperatorTokens;
+import io.tallyhouse.gateway.auth.Tokens;
 import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.routes.Paging;
@@ -21,6 +25,7 @@ import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.replication.MemoryGroups;
+import io.tallyhouse.transport.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -70,7 +75,7 @@ public final class TestGateway implements AutoCloseable {
                 tenant -> admission.allowed(tenant, Limit.TABLES),
                 settings);
         OneNodeCluster cluster = new OneNodeCluster();
-        CredentialIssuer issuer = (table, access, expiresAt) ->
+        CredentialIssuer issuer = (_, table, access, expiresAt) ->
                 new StorageCredentials(table.toString(), "secret", access.name(), expiresAt);
         backend = new Backend(
                 tables.catalog(),
@@ -78,11 +83,15 @@ public final class TestGateway implements AutoCloseable {
                 new StorageAccess(issuer, cluster, MemoryGroups.NODE),
                 () -> Instant.now().plusMillis(advancedMs.get()),
                 admission);
+        TenantPermits permits = new TenantPermits(home.tenants(), backend.clock(), System::nanoTime);
+        Guard guard = new Guard(
+                new Tokens(SECRET, settings.get(GatewaySettings.TOKEN_LIFETIME), permits, backend.clock()),
+                new OperatorTokens(List.of(ADMIN_TOKEN)));
         gateway = Gateway.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 backend,
                 new NodeView(cluster, groups, () -> true, cluster::status, () -> "up 1\n"),
-                new Gateway.Secrets(SECRET, ADMIN_TOKEN),
+                new Gateway.Security(SECRET, guard, permits, Tls.NONE),
                 Stream.concat(
                                 Stream.of(new QueryRoutes(
                                         backend, new NoWorkers(new QueryLedger(groups)), new Paging(SECRET))),

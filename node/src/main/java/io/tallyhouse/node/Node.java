@@ -74,7 +74,9 @@ final class Node implements AutoCloseable {
         PortRange.checkFree(config.httpListenAddress());
         PortRange.checkFree(config.s3ListenAddress());
 
-        NettyTransport transport = own(new NettyTransport(id, config.peerListenAddress(), config.secret()));
+        NodeSecurity secrets = own(new NodeSecurity(config));
+        NettyTransport transport =
+                own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls()));
         transport.setPeers(peerAddresses(List.of()));
         ReplicationService replication =
                 own(ReplicationService.start(directory.part("replicas"), transport, settings, metrics));
@@ -93,7 +95,7 @@ final class Node implements AutoCloseable {
             store.vouch();
             cluster.vouch();
         }
-        serve(cluster, replication.groups(), store, transport);
+        serve(cluster, replication.groups(), store, transport, secrets);
         LOG.info(
                 "Node {} serves the catalog at {} and the store at {}",
                 id,
@@ -102,7 +104,8 @@ final class Node implements AutoCloseable {
     }
 
     /** Every node answers every route, whatever it holds, so clients need not know the roles. */
-    private void serve(ClusterService cluster, Groups direct, StoreService store, Transport transport)
+    private void serve(
+            ClusterService cluster, Groups direct, StoreService store, Transport transport, NodeSecurity secrets)
             throws IOException {
         Admission admission = new Admission(settings, System::nanoTime, metrics);
         Pulse pulse = own(new Pulse(admission));
@@ -130,13 +133,16 @@ final class Node implements AutoCloseable {
             own(Maintenance.start(catalog, objects, settings, metrics));
         }
 
+        Gateway.Security security = secrets.forPorts(home.tenants(), clock);
         SignedCredentials credentials = new SignedCredentials(config.secret());
         IcebergService iceberg = new IcebergService(catalog, objects, settings);
         own(S3Server.start(
                 config.s3ListenAddress(),
+                security.tls(),
                 objects,
                 iceberg.renderedObjects(),
                 credentials,
+                security.permits(),
                 new UploadReceipts(config.secret()),
                 admission,
                 settings,
@@ -154,7 +160,7 @@ final class Node implements AutoCloseable {
                 config.httpListenAddress(),
                 backend,
                 new NodeView(cluster, groups, store::isCaughtUp, cluster::status, metrics::scrape),
-                new Gateway.Secrets(config.secret(), config.adminToken()),
+                security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest),

@@ -27,7 +27,7 @@ class LayeringTest {
             entry("catalog", List.of("replication")),
             entry("store", List.of("admission", "transport", "cluster")),
             entry("iceberg", List.of()),
-            entry("gateway", List.of("admission", "replication", "cluster", "catalog", "iceberg")),
+            entry("gateway", List.of("admission", "transport", "replication", "cluster", "catalog", "iceberg")),
             entry("client", List.of()),
             entry("worker", List.of("client")),
             entry("query", List.of("client", "catalog")),

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ final class Link {
     private final HostAndPort address;
     private final Service service;
     private final Supplier<Handshake> handshakes;
+    private final Tls tls;
     private final EventLoop thread;
     private final Bootstrap bootstrap;
     private final Semaphore retryNow = new Semaphore(0);
@@ -34,7 +36,14 @@ final class Link {
     private volatile boolean connected;
     private volatile String lastLogged = "";
 
-    Link(String peer, HostAndPort address, Service service, Supplier<Handshake> handshakes, IoThreads threads) {
+    Link(
+            String peer,
+            HostAndPort address,
+            Service service,
+            Supplier<Handshake> handshakes,
+            Tls tls,
+            IoThreads threads) {
+        this.tls = tls;
         this.peer = peer;
         this.address = address;
         this.service = service;
@@ -106,7 +115,7 @@ final class Link {
     private boolean useUntilClosed(DialledConnection connection) throws InterruptedException {
         ChannelFuture dial = bootstrap
                 .clone()
-                .handler(connection)
+                .handler(pipeline(connection))
                 .connect(new InetSocketAddress(address.getHost(), address.getPort()));
         Channel channel = dial.channel();
         CompletableFuture<String> endReason = new CompletableFuture<>();
@@ -125,6 +134,16 @@ final class Link {
         logChange("unreachable: "
                 + (dial.isSuccess() ? endReason.join() : dial.cause().getMessage()));
         return connection.isAuthenticated();
+    }
+
+    private ChannelInitializer<Channel> pipeline(DialledConnection connection) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                tls.secureDialled(channel, address);
+                channel.pipeline().addLast(connection);
+            }
+        };
     }
 
     // One service speaks for all, as they share their fate.

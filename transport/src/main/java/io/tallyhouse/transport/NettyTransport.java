@@ -29,14 +29,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private final String self;
     private final ClusterSecret secret;
+    private final Tls tls;
     private final IoThreads threads = new IoThreads();
     private final Executor selfThread = threads.next();
     private final Handlers handlers = new Handlers();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Channel listener;
 
-    /** Starts listening; port 0 picks a free one. */
+    /** Without TLS. */
     public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret) throws IOException {
+        this(self, listenAddress, secret, Tls.NONE);
+    }
+
+    /** Starts listening; port 0 picks a free one. */
+    public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls)
+            throws IOException {
+        this.tls = tls;
         this.self = self;
         this.secret = secret;
         ChannelFuture bound = threads.acceptor()
@@ -150,12 +158,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private Peer dial(String node, HostAndPort address) {
         Map<Service, Link> links = new EnumMap<>(Service.class);
         for (Service service : Service.values()) {
-            links.put(service, new Link(node, address, service, () -> new Handshake(self, secret), threads));
+            links.put(service, new Link(node, address, service, () -> new Handshake(self, secret), tls, threads));
         }
         return new Peer(address, links);
     }
 
     private void accept(Channel channel) {
+        tls.securePeer(channel);
         channel.pipeline()
                 .addLast(new AcceptedConnection(
                         channel.eventLoop(),

@@ -9,17 +9,22 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 
 /**
  * Sends each request once, without waiting, over kept connections. The Java client would resend, which hides what a
@@ -36,6 +41,12 @@ public final class Driver implements AutoCloseable {
             threads, new DefaultThreadFactory("driver", true), NioIoHandler.newFactory());
     private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
 
+    private final SSLContext trust;
+
+    public Driver(SSLContext trust) {
+        this.trust = trust;
+    }
+
     /** The request is built on a driver thread, and the future completes on it, so neither may block. */
     public CompletableFuture<Reply> send(URI node, Supplier<ByteBuf> request) {
         return lanes.computeIfAbsent(node, this::openLanes)
@@ -44,16 +55,28 @@ public final class Driver implements AutoCloseable {
     }
 
     private List<Lane> openLanes(URI node) {
-        if (!node.getScheme().equals("http")) {
-            throw new IllegalArgumentException("benchmarks speak plain HTTP, which " + node + " does not");
-        }
+        boolean secure = node.getScheme().equals("https");
+        int usualPort = secure ? 443 : 80;
         Bootstrap dialler = new Bootstrap()
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
-                .remoteAddress(new InetSocketAddress(node.getHost(), node.getPort() < 0 ? 80 : node.getPort()));
+                .remoteAddress(new InetSocketAddress(node.getHost(), node.getPort() < 0 ? usualPort : node.getPort()));
         return Streams.stream(group)
-                .map(thread -> new Lane((EventLoop) thread, dialler, CONNECTIONS_PER_NODE / threads))
+                .map(thread -> new Lane(
+                        (EventLoop) thread,
+                        dialler,
+                        () -> secure ? Optional.of(encryption(node)) : Optional.empty(),
+                        CONNECTIONS_PER_NODE / threads))
                 .toList();
+    }
+
+    private SslHandler encryption(URI node) {
+        SSLEngine engine = trust.createSSLEngine(node.getHost(), node.getPort());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        return new SslHandler(engine);
     }
 
     @Override

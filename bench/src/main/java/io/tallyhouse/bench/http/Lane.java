@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.model.store.UploadReceipts;
@@ -37,12 +38,13 @@ final class Lane {
     private int connections;
     private int dialling;
 
-    Lane(EventLoop thread, Bootstrap dialler, int maxConnections) {
+    Lane(EventLoop thread, Bootstrap dialler, Supplier<Optional<SslHandler>> encryption, int maxConnections) {
         this.thread = thread;
         this.maxConnections = maxConnections;
         this.dialler = dialler.clone(thread).handler(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                encryption.get().ifPresent(channel.pipeline()::addLast);
                 channel.pipeline()
                         .addLast(
                                 new IdleStateHandler(0, 0, (int) Driver.PATIENCE.toSeconds()),

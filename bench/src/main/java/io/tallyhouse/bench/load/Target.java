@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test. Closing it deletes the tenants that a run made on someone's own cluster. */
@@ -30,32 +31,41 @@ public final class Target implements AutoCloseable {
     private final PrintWriter progress;
     private final @Nullable ScratchCluster own;
     private final Tallyhouse house;
-    private final Driver driver = new Driver();
+    private final SSLContext trust;
+    private final Driver driver;
     private final String tenantPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicInteger tenantsNamed = new AtomicInteger();
     private final List<TenantCredentials> tenants = Collections.synchronizedList(new ArrayList<>());
 
-    private Target(List<URI> urls, String adminToken, PrintWriter progress, @Nullable ScratchCluster own) {
+    private Target(
+            List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress, @Nullable ScratchCluster own) {
+        this.trust = trust;
+        this.driver = new Driver(trust);
         this.urls = urls;
         this.adminToken = adminToken;
         this.progress = progress;
         this.own = own;
         HadoopClasses.initialize();
         // Preparation keeps the cluster busy on purpose, and a slow answer is then no reason to ask twice.
-        this.house = Tallyhouse.connect(urls, new Timeouts(Duration.ofSeconds(3), Duration.ofMinutes(2)));
+        this.house = Tallyhouse.connect(urls, new Timeouts(Duration.ofSeconds(3), Duration.ofMinutes(2)), trust);
     }
 
-    public static Target given(List<URI> urls, String adminToken, PrintWriter progress) {
-        return new Target(urls, adminToken, progress, null);
+    public static Target given(List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress) {
+        return new Target(urls, trust, adminToken, progress, null);
     }
 
     /** Takes over the cluster, and ends it when closed. */
-    public static Target own(ScratchCluster cluster, PrintWriter progress) {
-        return new Target(cluster.urls(), cluster.nodes().adminToken(), progress, cluster);
+    public static Target own(ScratchCluster cluster, PrintWriter progress) throws IOException {
+        return new Target(
+                cluster.urls(), cluster.nodes().trust(), cluster.nodes().adminToken(), progress, cluster);
     }
 
     public List<URI> urls() {
         return urls;
+    }
+
+    public SSLContext trust() {
+        return trust;
     }
 
     public Driver driver() {

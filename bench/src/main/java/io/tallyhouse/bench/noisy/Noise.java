@@ -9,13 +9,19 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLContext;
 
 /** One stretch of misbehaviour, on connections of its own, and a count of what came of it. */
 public final class Noise {
     private final Background threads = new Background();
     private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
     private final Map<Offence, Driver> drivers = new ConcurrentHashMap<>();
+    private final SSLContext trust;
     private volatile boolean stopped;
+
+    Noise(SSLContext trust) {
+        this.trust = trust;
+    }
 
     /** Returns how often each kind of request got each answer. */
     public Map<String, Long> stop() {
@@ -32,7 +38,7 @@ public final class Noise {
     }
 
     Driver driver(Offence offence) {
-        return drivers.computeIfAbsent(offence, _ -> new Driver());
+        return drivers.computeIfAbsent(offence, _ -> new Driver(trust));
     }
 
     void repeat(Offence offence, int copies, Background.Step step) {

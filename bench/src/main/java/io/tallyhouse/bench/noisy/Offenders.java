@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /** The tenants that misbehave, ready to begin. Each offence has its own, so that none hides behind another's refusals. */
 public final class Offenders {
@@ -28,6 +29,7 @@ public final class Offenders {
     private static final Duration CONNECTING_TIME = Duration.ofSeconds(2);
 
     private final double scale;
+    private final SSLContext trust;
     private final Offender creator;
     private final Offender flooder;
     private final Offender stormer;
@@ -43,6 +45,7 @@ public final class Offenders {
     /** @param scale multiplies the numbers of callers, connections, tenants and files, and the flood's rate */
     public Offenders(Target target, double scale, List<List<Offence>> stages) {
         this.scale = scale;
+        trust = target.trust();
         creator = Offender.create(target);
         flooder = Offender.create(target);
         stormer = Offender.create(target);
@@ -69,7 +72,7 @@ public final class Offenders {
     }
 
     public Noise start(Collection<Offence> offences) {
-        Noise noise = new Noise();
+        Noise noise = new Noise(trust);
         for (Offence offence : offences) {
             switch (offence) {
                 case TABLES -> createTables(noise, offence, creator, TABLES_PER_SECOND);

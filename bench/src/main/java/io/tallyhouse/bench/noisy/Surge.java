@@ -17,7 +17,7 @@ public record Surge(Target lanes, Fleet fleet, Plan plan, Writers writers) imple
     public static Surge prepare(Target target, Workload workload) {
         Fleet fleet = Fleet.create(target, workload, Map.of());
         Plan plan = new Plan(workload);
-        Target lanes = Target.given(target.urls(), "", target.progress());
+        Target lanes = Target.given(target.urls(), target.trust(), "", target.progress());
         Writers writers = new Writers(lanes, fleet, plan, new Writers.Style(false, false));
         writers.prepare();
         return new Surge(lanes, fleet, plan, writers);

@@ -3,7 +3,9 @@ package io.tallyhouse.catalog.home;
 import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.Allocation;
 import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.home.proto.TableHandle;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Retention;
@@ -14,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** A tenant's own row: its secret, its retention, and the ids and shards of its tables. */
+/** A tenant's own row: its retention, and the ids and shards of its tables. */
 final class AccountRows {
     private static final int ERASED_ROWS_PER_COMMAND = 1000;
 
@@ -34,22 +36,31 @@ final class AccountRows {
     }
 
     /** Opens the account if need be. */
-    static HomeReply installSecret(int tenant, Account offered, WritableRows rows) {
-        Account account = get(tenant, rows).orElse(offered);
+    static HomeReply installSecret(HomeCommand command, LogPosition position, WritableRows rows) {
+        int tenant = command.getTenant();
+        Registration offered = command.getInstallSecret().getRegistration();
+        Account account = get(tenant, rows)
+                .orElseGet(() -> Account.newBuilder()
+                        .setName(offered.getName())
+                        .setNextSerial(command.getInstallSecret().getFirstSerial())
+                        .build());
         if (account.getDeleted() || account.getGeneration() > offered.getGeneration()) {
             throw Failure.CONFLICT.because("another request has just changed tenant " + offered.getName());
         }
-        return put(
-                        tenant,
-                        account.toBuilder()
-                                .setGeneration(offered.getGeneration())
-                                .setSecretSha256(offered.getSecretSha256()),
-                        rows)
-                .build();
+        if (account.getGeneration() < offered.getGeneration()) {
+            put(tenant, account.toBuilder().setGeneration(offered.getGeneration()), rows);
+            KeyringRows.resetFirst(command, offered.getSecretSha256(), position, rows);
+        }
+        return KeyringRows.describe(tenant, position, rows);
     }
 
-    static HomeReply setRetention(int tenant, Retention retention, LogPosition position, WritableRows rows) {
+    static HomeReply setRetention(HomeCommand command, LogPosition position, WritableRows rows) {
+        int tenant = command.getTenant();
+        Retention retention = command.getSetRetention();
         Account account = requireLive(tenant, rows);
+        String detail = "max-age-ms %s, min %s, max %s"
+                .formatted(retention.getMaxAgeMs(), retention.getMinSnapshots(), retention.getMaxSnapshots());
+        AuditRows.add(command, AuditRows.admin("set-retention", "").setDetail(detail), position, rows);
         ChoreRows.add(
                 Chore.newBuilder().setTenant(tenant).setSpreadRetention(true), ChoreRows.LEASE_MS, position, rows);
         return put(

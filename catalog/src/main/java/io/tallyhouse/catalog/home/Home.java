@@ -22,6 +22,8 @@ public final class Home implements AutoCloseable {
 
     private final Tenants tenants;
     private final LimitRegistry limits;
+    private final Credentials credentials;
+    private final AuditLog auditLog;
     private final Namespaces namespaces;
     private final Names names;
     private final Sweeper sweeper;
@@ -43,6 +45,8 @@ public final class Home implements AutoCloseable {
         TenantChores chores = new TenantChores(shards, lifecycle);
         tenants = new Tenants(chores, clusterShards, random);
         limits = new LimitRegistry(shards);
+        credentials = new Credentials(shards, random);
+        auditLog = new AuditLog(shards);
         namespaces = new Namespaces(settler);
         names = new HomeNames(
                 settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)), maxTables);
@@ -72,6 +76,14 @@ public final class Home implements AutoCloseable {
 
     public Tenants tenants() {
         return tenants;
+    }
+
+    public Credentials credentials() {
+        return credentials;
+    }
+
+    public AuditLog auditLog() {
+        return auditLog;
     }
 
     public LimitRegistry limits() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.ChoreId;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
@@ -21,6 +22,8 @@ final class HomeKeys {
     private static final int TABLE_NAME = 0x82;
     private static final int VIEW_NAME = 0x83;
     private static final int REQUEST_KEY = 0x84;
+    private static final int KEYRING = 0x85;
+    private static final int AUDIT = 0x86;
 
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
@@ -61,6 +64,15 @@ final class HomeKeys {
 
     static byte[] requestKey(int tenant, String key) {
         return append(start(tenant, REQUEST_KEY), key);
+    }
+
+    static byte[] keyring(int tenant) {
+        return start(tenant, KEYRING);
+    }
+
+    /** Slots count from one. Slot zero holds the newest entry's number. */
+    static byte[] audit(int tenant, AuditEntry.Log log, long slot) {
+        return Bytes.concat(start(tenant, AUDIT), new byte[] {(byte) log.getNumber()}, Longs.toByteArray(slot));
     }
 
     static byte[] lastTenant() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.NamespaceChange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
@@ -34,8 +35,8 @@ public final class HomeMachine implements StateMachine {
         try {
             return run(command, position, rows);
         } catch (RequestException refusal) {
-            // A deleted tenant must gain no rows.
-            return refusal.failure() == Failure.FORBIDDEN
+            // A deleted tenant or a revoked credential must gain no rows.
+            return refusal.failure() == Failure.FORBIDDEN || refusal.failure() == Failure.UNAUTHENTICATED
                     ? refused(refusal)
                     : KeyRows.remember(command, refused(refusal), position, rows);
         }
@@ -50,18 +51,25 @@ public final class HomeMachine implements StateMachine {
             case START_DELETION -> RegistryRows.startDeletion(command.getStartDeletion(), position, rows);
             case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
             case CHANGE_LIMITS -> LimitRows.change(command.getChangeLimits(), rows);
-            case INSTALL_SECRET -> AccountRows.installSecret(tenant, command.getInstallSecret(), rows);
-            case SET_RETENTION -> AccountRows.setRetention(tenant, command.getSetRetention(), position, rows);
+            case INSTALL_SECRET -> AccountRows.installSecret(command, position, rows);
+            case SUSPEND -> RegistryRows.suspend(command.getSuspend(), position, rows);
+            case INSTALL_SUSPENSION -> KeyringRows.installSuspension(command, position, rows);
+            case CREATE_CREDENTIAL ->
+                KeyRows.remember(command, KeyringRows.create(command, position, rows), position, rows);
+            case ROTATE_CREDENTIAL ->
+                KeyRows.remember(command, KeyringRows.rotate(command, position, rows), position, rows);
+            case REVOKE_CREDENTIAL ->
+                KeyRows.remember(command, KeyringRows.revoke(command, position, rows), position, rows);
+            case AUDIT -> AuditRows.write(command, position, rows);
+            case SET_RETENTION -> AccountRows.setRetention(command, position, rows);
             case ERASE -> AccountRows.erase(tenant, rows);
             case ALLOCATE -> AccountRows.allocate(tenant, command.getAllocate(), rows);
             case CREATE_NAMESPACE ->
-                KeyRows.remember(
-                        command, NamespaceRows.create(tenant, command.getCreateNamespace(), rows), position, rows);
+                changeNamespace(command, "create", command.getCreateNamespace(), NamespaceRows::create, position, rows);
             case UPDATE_NAMESPACE ->
-                KeyRows.remember(
-                        command, NamespaceRows.update(tenant, command.getUpdateNamespace(), rows), position, rows);
+                changeNamespace(command, "alter", command.getUpdateNamespace(), NamespaceRows::update, position, rows);
             case DROP_NAMESPACE ->
-                KeyRows.remember(command, NamespaceRows.drop(tenant, command.getDropNamespace(), rows), position, rows);
+                changeNamespace(command, "drop", command.getDropNamespace(), NamespaceRows::drop, position, rows);
             case RESERVE -> NameRows.reserve(command, position, rows);
             case SETTLE -> NameRows.settle(command, position, rows);
             case CLAIM_CHORES -> ChoreRows.claim(position, rows);
@@ -71,6 +79,24 @@ public final class HomeMachine implements StateMachine {
         };
     }
 
+    private static HomeReply changeNamespace(
+            HomeCommand command,
+            String verb,
+            NamespaceChange change,
+            NamespaceRows.Edit edit,
+            LogPosition position,
+            WritableRows rows) {
+        HomeReply reply = edit.apply(command.getTenant(), change, rows);
+        if (!reply.hasBlocker()) {
+            AuditRows.add(
+                    command,
+                    AuditRows.ddl(verb + "-namespace", NameRules.dotted(change.getLevelsList())),
+                    position,
+                    rows);
+        }
+        return KeyRows.remember(command, reply, position, rows);
+    }
+
     private static HomeReply answer(HomeQuery query, LogPosition position, Rows rows) {
         int tenant = query.getTenant();
         return switch (query.getQuestionCase()) {
@@ -78,6 +104,8 @@ public final class HomeMachine implements StateMachine {
             case REGISTRATIONS -> RegistryRows.list(query.getRegistrations(), rows);
             case LIMITS_SINCE -> LimitRows.since(query.getLimitsSince(), rows);
             case ACCOUNT -> AccountRows.describe(tenant, rows);
+            case KEYRING -> KeyringRows.describe(tenant, position, rows);
+            case AUDIT -> AuditRows.list(tenant, query.getAudit(), rows);
             case NAMESPACE ->
                 NamespaceRows.describe(tenant, query.getNamespace().getNamespaceList(), rows);
             case NAMESPACES -> NamespaceRows.list(tenant, query.getNamespaces(), rows);

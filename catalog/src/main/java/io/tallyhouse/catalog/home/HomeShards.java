@@ -64,7 +64,11 @@ record HomeShards(Groups groups, Duration keyLifetime) {
     }
 
     private HomeCommand complete(HomeCommand.Builder command) {
-        return command.setKeyLifetimeMs(keyLifetime.toMillis()).build();
+        Actor actor = Actor.current();
+        return command.setKeyLifetimeMs(keyLifetime.toMillis())
+                .setActor(actor.name())
+                .setActorSerial(actor.secretSerial())
+                .build();
     }
 
     private static HomeReply await(CompletableFuture<ByteString> sent) {

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -57,7 +58,8 @@ final class NameRows {
                 || (wanted.hasFrom() && !checked.getTable().equals(wanted.getTable()))) {
             return checked;
         }
-        NameChange.Builder numbered = wanted.toBuilder().setId(ChoreRows.id(ChoreRows.LEASE_MS, position));
+        NameChange.Builder numbered =
+                wanted.toBuilder().setActor(command.getActor()).setId(ChoreRows.id(ChoreRows.LEASE_MS, position));
         NameChange change = (command.hasKey() ? numbered.setKey(command.getKey()) : numbered).build();
         NameRow row = NameRow.newBuilder()
                 .setTable(change.getTable())
@@ -88,6 +90,9 @@ final class NameRows {
             }
             if (applied && change.hasFrom() != change.hasTo()) {
                 AccountRows.countNamedTables(change.getTenant(), change.hasTo() ? 1 : -1, rows);
+            }
+            if (applied) {
+                AuditRows.add(change.getTenant(), act(change), position, rows);
             }
             KeyRows.settle(command, position, rows);
             ChoreRows.finish(change.getId(), rows);
@@ -125,6 +130,17 @@ final class NameRows {
 
     static HomeReply blockedBy(NameChange pending) {
         return HomeReply.newBuilder().setBlocker(pending).build();
+    }
+
+    private static AuditEntry.Builder act(NameChange change) {
+        String kind = change.getIsView() ? "view" : "table";
+        AuditEntry.Builder act = change.hasFrom()
+                ? AuditRows.ddl((change.hasTo() ? "rename-" : "drop-") + kind, NameRules.dotted(change.getFrom()))
+                : AuditRows.ddl("create-" + kind, NameRules.dotted(change.getTo()));
+        String uuid = Settler.table(change.getTenant(), change.getTable()).toString();
+        return act.setActor(change.getActor())
+                .setDetail(
+                        change.hasFrom() && change.hasTo() ? uuid + " to " + NameRules.dotted(change.getTo()) : uuid);
     }
 
     private static void settleName(NameChange change, TableName name, boolean held, WritableRows rows) {

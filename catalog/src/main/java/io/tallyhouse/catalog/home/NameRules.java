@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import com.google.common.base.Utf8;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Segments;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -12,13 +13,13 @@ final class NameRules {
     static final int MAX_LEVELS = 16;
     static final int MAX_PROPERTY_BYTES = 64 << 10;
 
-    private static final Pattern TENANT = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    static final Pattern SHORT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
     private NameRules() {}
 
-    static void checkTenant(String name) {
-        if (!TENANT.matcher(name).matches()) {
-            throw Failure.INVALID.because("a tenant's name has 1 to 63 letters, digits, '.', '_' and '-', "
+    static void checkShortName(String whose, String name) {
+        if (!SHORT_NAME.matcher(name).matches()) {
+            throw Failure.INVALID.because(whose + " name has 1 to 63 letters, digits, '.', '_' and '-', "
                     + "and starts with a letter or digit");
         }
     }
@@ -51,7 +52,7 @@ final class NameRules {
 
     private static void checkPart(String what, String part) {
         // HTTP clients fold these two out of a path, so nothing of that name could be reached again.
-        if (part.isEmpty() || part.equals(".") || part.equals("..")) {
+        if (!Segments.isPlain(part)) {
             throw Failure.INVALID.because(what + " cannot be empty, '.' or '..'");
         }
         if (part.codePoints().anyMatch(NameRules::isUnusable)) {

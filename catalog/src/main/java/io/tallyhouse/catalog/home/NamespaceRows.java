@@ -13,6 +13,10 @@ import java.util.Optional;
 
 /** Namespaces. One is created inside its parent, and dropped only when empty, so no name is ever an orphan. */
 final class NamespaceRows {
+    interface Edit {
+        HomeReply apply(int tenant, NamespaceChange change, WritableRows rows);
+    }
+
     private NamespaceRows() {}
 
     static HomeReply create(int tenant, NamespaceChange change, WritableRows rows) {

@@ -57,6 +57,17 @@ final class RegistryRows {
         return put(found.toBuilder().setState(Registration.State.DELETING), rows);
     }
 
+    /** The chore takes it to the tenant's home even if the request dies first. */
+    static HomeReply suspend(Registration wanted, LogPosition position, WritableRows rows) {
+        Registration.Builder found = notDeleting(require(wanted.getName(), rows)).toBuilder();
+        if (found.getSuspension().getSuspended() != wanted.getSuspension().getSuspended()) {
+            found.setSuspension(wanted.getSuspension().toBuilder()
+                    .setVersion(found.getSuspension().getVersion() + 1));
+            ChoreRows.add(Chore.newBuilder().setSpreadSuspension(found), ChoreRows.LEASE_MS, position, rows);
+        }
+        return put(found, rows);
+    }
+
     static HomeReply unregister(Registration gone, WritableRows rows) {
         if (get(gone.getName(), rows)
                 .filter(found -> found.getTenant() == gone.getTenant())

@@ -51,6 +51,10 @@ record Sweeper(HomeShards shards, Settler settler, TenantChores tenants) {
                 tenants.spreadRetention(shard, chore.getTenant());
                 yield true;
             }
+            case SPREAD_SUSPENSION -> {
+                tenants.spreadSuspension(chore.getSpreadSuspension());
+                yield true;
+            }
             case FORGET_KEY, WORK_NOT_SET -> throw new IllegalStateException("not a sweeper's chore: " + chore);
         };
         if (done) {

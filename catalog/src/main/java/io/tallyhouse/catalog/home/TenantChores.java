@@ -9,10 +9,16 @@ import io.tallyhouse.catalog.table.TableLifecycle;
 
 /** The changes to a tenant that must reach all of its shards. Each is safe to repeat, and to run on two nodes. */
 record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
-    /** An absent or deleted tenant's has no secret and no generation. */
+    /** An absent or deleted tenant's is empty. */
     Account account(int homeShard, int tenant) {
         return shards.query(homeShard, HomeQuery.newBuilder().setTenant(tenant).setAccount(true))
                 .getAccount();
+    }
+
+    void spreadSuspension(Registration tenant) {
+        shards.propose(
+                tenant.getHomeShard(),
+                HomeCommand.newBuilder().setTenant(tenant.getTenant()).setInstallSuspension(tenant.getSuspension()));
     }
 
     void spreadRetention(int homeShard, int tenant) {

@@ -1,18 +1,18 @@
 package io.tallyhouse.catalog.home;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.Enrolment;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.Retention;
 import java.security.MessageDigest;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 
 /** Tenants and their secrets, from any node. */
 public final class Tenants {
-    /** @param state {@code creating}, {@code active} or {@code deleting} */
+    /** @param state {@code creating}, {@code active}, {@code suspended} or {@code deleting} */
     public record Status(String name, String state) {}
 
     private final HomeShards shards;
@@ -40,7 +40,7 @@ public final class Tenants {
 
     /** Only the secret's hash is kept. A resend with the same secret gets the first answer. */
     public Client create(String name, String secret) {
-        NameRules.checkTenant(name);
+        NameRules.checkShortName("a tenant's", name);
         List<Integer> homes = clusterShards.get();
         if (homes.isEmpty()) {
             throw Failure.UNAVAILABLE.because("the cluster has no shards yet");
@@ -48,13 +48,13 @@ public final class Tenants {
         Registration.Builder wanted = Registration.newBuilder()
                 .setName(name)
                 .setHomeShard(homes.get(random.nextInt(homes.size())))
-                .setSecretSha256(ByteString.copyFrom(hash(secret)));
+                .setSecretSha256(Credentials.hash(secret));
         return enrol(toRegistry(HomeCommand.newBuilder().setRegister(wanted)));
     }
 
+    /** Sets the secret of the first credential, with no overlap. */
     public Client replaceSecret(String name, String secret) {
-        Registration.Builder wanted =
-                Registration.newBuilder().setName(name).setSecretSha256(ByteString.copyFrom(hash(secret)));
+        Registration.Builder wanted = Registration.newBuilder().setName(name).setSecretSha256(Credentials.hash(secret));
         return enrol(toRegistry(HomeCommand.newBuilder().setReplaceSecret(wanted)));
     }
 
@@ -63,17 +63,36 @@ public final class Tenants {
         return Client.address(clientId)
                 .filter(address -> clusterShards.get().contains(address.homeShard()))
                 .flatMap(address -> {
-                    Account account = chores.account(address.homeShard(), address.tenant());
-                    Tenant tenant = new Tenant(address.tenant(), account.getName(), address.homeShard());
-                    return MessageDigest.isEqual(account.getSecretSha256().toByteArray(), hash(secret))
-                            ? Optional.of(new Client(tenant, account.getGeneration()))
-                            : Optional.empty();
+                    HomeReply found = describe(address.homeShard(), address.tenant());
+                    Tenant tenant =
+                            new Tenant(address.tenant(), found.getAccount().getName(), address.homeShard());
+                    Optional<Client> client =
+                            holder(tenant, found.getKeyring(), address.credential(), Credentials.hash(secret));
+                    if (client.isPresent() && found.getKeyring().getSuspension().getSuspended()) {
+                        throw TenantPermits.suspended();
+                    }
+                    return client;
                 });
     }
 
-    /** False once the secret has been replaced or the tenant deleted. */
+    /** False once the secret has ended or the tenant has been deleted. It asks the home shard, unlike a permit. */
     public boolean isCurrent(Client client) {
-        return chores.account(client.tenant().homeShard(), client.tenant().id()).getGeneration() == client.generation();
+        Keyring keyring = keyring(client.tenant().homeShard(), client.tenant().id());
+        boolean current = KeyringRows.serials(keyring).anyMatch(serial -> serial == client.secretSerial());
+        if (current && keyring.getSuspension().getSuspended()) {
+            throw TenantPermits.suspended();
+        }
+        return current;
+    }
+
+    /** A suspended tenant keeps all that it has, and none of its credentials works. */
+    public Status setSuspended(String name, boolean suspended) {
+        Registration tenant = toRegistry(HomeCommand.newBuilder()
+                .setSuspend(Registration.newBuilder()
+                        .setName(name)
+                        .setSuspension(Suspension.newBuilder().setSuspended(suspended))));
+        finishing(() -> chores.spreadSuspension(tenant));
+        return status(tenant);
     }
 
     /** {@code NOT_FOUND} once a deletion is complete. */
@@ -120,18 +139,37 @@ public final class Tenants {
         finishing(() -> chores.advanceDeletion(tenant, 1));
     }
 
+    Keyring keyring(int homeShard, int tenant) {
+        return describe(homeShard, tenant).getKeyring();
+    }
+
+    private HomeReply describe(int homeShard, int tenant) {
+        return shards.query(homeShard, HomeQuery.newBuilder().setTenant(tenant).setKeyring(true));
+    }
+
+    private static Optional<Client> holder(Tenant tenant, Keyring keyring, String name, ByteString sha256) {
+        return keyring.getCredentialsList().stream()
+                .filter(credential -> credential.getName().equals(name))
+                .flatMap(credential -> KeyringRows.secrets(credential)
+                        .filter(secret ->
+                                MessageDigest.isEqual(secret.getSha256().toByteArray(), sha256.toByteArray()))
+                        .map(secret ->
+                                new Client(tenant, name, TenantRole.named(credential.getRole()), secret.getSerial())))
+                .findFirst();
+    }
+
     private Client enrol(Registration registered) {
-        Account.Builder account = Account.newBuilder()
-                .setName(registered.getName())
-                .setGeneration(registered.getGeneration())
-                .setSecretSha256(registered.getSecretSha256())
-                .setNextSerial(random.nextLong(TableId.MAX_SERIAL / 2));
-        shards.propose(
+        Enrolment.Builder enrolment = Enrolment.newBuilder()
+                .setRegistration(registered)
+                .setFirstSerial(random.nextLong(TableId.MAX_SERIAL / 2));
+        HomeReply installed = shards.propose(
                 registered.getHomeShard(),
-                HomeCommand.newBuilder().setTenant(registered.getTenant()).setInstallSecret(account));
+                HomeCommand.newBuilder().setTenant(registered.getTenant()).setInstallSecret(enrolment));
         finishing(() -> toRegistry(HomeCommand.newBuilder().setActivate(registered)));
         Tenant tenant = new Tenant(registered.getTenant(), registered.getName(), registered.getHomeShard());
-        return new Client(tenant, registered.getGeneration());
+        return holder(tenant, installed.getKeyring(), Client.FIRST, registered.getSecretSha256())
+                .orElseThrow(
+                        () -> Failure.CONFLICT.because("the secret that this request set has since been replaced"));
     }
 
     /** Runs the rest of a request that has already changed something, and so may no longer claim that it has not. */
@@ -156,11 +194,10 @@ public final class Tenants {
     }
 
     private static Status status(Registration registration) {
-        return new Status(registration.getName(), registration.getState().name().toLowerCase(Locale.ROOT));
-    }
-
-    /** The gateway makes each secret of 256 random bits, so a slow hash would add nothing. */
-    private static byte[] hash(String secret) {
-        return Hashing.sha256().hashString(secret, UTF_8).asBytes();
+        boolean suspended = registration.getState() == Registration.State.ACTIVE
+                && registration.getSuspension().getSuspended();
+        return new Status(
+                registration.getName(),
+                suspended ? "suspended" : registration.getState().name().toLowerCase(Locale.ROOT));
     }
 }

@@ -4,6 +4,7 @@ import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.Submitter;
+import io.tallyhouse.model.access.TenantRole;
 
 /** The stored form of the client that a query acts for. It holds no secret. */
 public final class QuerySubmitters {
@@ -13,7 +14,9 @@ public final class QuerySubmitters {
         return Submitter.newBuilder()
                 .setTenantName(client.tenant().name())
                 .setHomeShard(client.tenant().homeShard())
-                .setGeneration(client.generation())
+                .setCredential(client.credential())
+                .setRole(client.role().key())
+                .setSecretSerial(client.secretSerial())
                 .build();
     }
 
@@ -21,6 +24,8 @@ public final class QuerySubmitters {
         Submitter submitter = query.getSubmitter();
         return new Client(
                 new Tenant(query.getId().getTenant(), submitter.getTenantName(), submitter.getHomeShard()),
-                submitter.getGeneration());
+                submitter.getCredential(),
+                TenantRole.named(submitter.getRole()),
+                submitter.getSecretSerial());
     }
 }

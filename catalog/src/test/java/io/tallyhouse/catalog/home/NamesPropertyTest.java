@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.home.NameModel.DropNamespace;
 import io.tallyhouse.catalog.home.NameModel.Holder;
 import io.tallyhouse.catalog.home.NameModel.Rename;
 import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -94,7 +95,19 @@ class NamesPropertyTest {
             cluster.sweepAfter(Duration.ofHours(1));
         }
 
-        assertThat(cluster.homeRows() - rowsAtStart)
+        List<AuditEntry> acts = cluster.home
+                .auditLog()
+                .list(cluster.tenant, AuditEntry.Log.DDL, 1, Page.MAX_ITEMS)
+                .items();
+        assertThat(acts.stream()
+                                .filter(act -> act.getAction().startsWith("create-"))
+                                .count()
+                        - acts.stream()
+                                .filter(act -> act.getAction().startsWith("drop-"))
+                                .count())
+                .as("the audit log has each create and drop once, whatever was lost or resent")
+                .isEqualTo(model.namespaces().size() - 1 + model.holders().size());
+        assertThat(cluster.homeRows() - rowsAtStart - acts.size())
                 .as("rows left once the sweeper alone has finished")
                 .isEqualTo(model.namespaces().size() - 1 + model.holders().size());
         checkReads();

@@ -102,7 +102,7 @@ class TenantsTest {
         assertFails(Failure.FORBIDDEN, cluster::list);
         assertFails(
                 Failure.NO_SUCH_TABLE, () -> cluster.tables.catalog().tables().head(table));
-        assertThat(tenants.authenticate(new Client(cluster.tenant, 1).id(), "secret of acme"))
+        assertThat(tenants.authenticate(Client.id(cluster.tenant, Client.FIRST), "secret of acme"))
                 .isEmpty();
         cluster.sweepAfter(Duration.ofSeconds(10));
         assertThat(tenants.status("acme").state())
@@ -127,7 +127,7 @@ class TenantsTest {
         cluster.network.delayed.forEach(Runnable::run);
 
         assertThat(tenants.list("", 10).items()).isEmpty();
-        assertThat(tenants.authenticate(new Client(cluster.tenant, 2).id(), "late"))
+        assertThat(tenants.authenticate(Client.id(cluster.tenant, Client.FIRST), "late"))
                 .isEmpty();
     }
 

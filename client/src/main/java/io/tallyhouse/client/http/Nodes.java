@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,13 @@ public final class Nodes implements AutoCloseable {
     private volatile boolean closed;
 
     public Nodes(Timeouts timeouts) {
+        this(timeouts, Trust.standard());
+    }
+
+    public Nodes(Timeouts timeouts, SSLContext trust) {
         this.timeouts = timeouts;
         this.http = HttpClient.newBuilder()
+                .sslContext(trust)
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(timeouts.failover().multipliedBy(4))
                 .build();

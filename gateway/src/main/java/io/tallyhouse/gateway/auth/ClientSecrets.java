@@ -21,7 +21,10 @@ public final class ClientSecrets {
 
     /** Every attempt with one request key gets the same secret, so neither it nor the key need be stored. */
     public String make(String purpose, Optional<String> requestKey) {
-        byte[] seed = requestKey.map(text -> text.getBytes(UTF_8)).orElseGet(this::randomBytes);
+        return fromSeed(purpose, requestKey.map(text -> text.getBytes(UTF_8)).orElseGet(this::randomBytes));
+    }
+
+    public String fromSeed(String purpose, byte[] seed) {
         return Hashing.hmacSha256(key)
                 .newHasher()
                 .putString(purpose + '\0', UTF_8)

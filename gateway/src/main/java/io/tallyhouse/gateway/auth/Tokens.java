@@ -7,11 +7,14 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.access.Permits;
+import io.tallyhouse.model.access.TenantRole;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -25,15 +28,17 @@ public final class Tokens {
     private static final long CACHE_BYTES = 32 << 20;
     private static final int ENTRY_BYTES = 2 * MAX_TOKEN_CHARS;
 
-    private record Verified(Client client, long expiresAtMs) {}
+    private record Verified(SignedIn caller, long expiresAtMs) {}
 
     private final byte[] key;
     private final Duration lifetime;
+    private final Permits permits;
     private final InstantSource clock;
     private final Cache<String, Verified> verified =
             Caffeine.newBuilder().maximumSize(CACHE_BYTES / ENTRY_BYTES).build();
 
-    public Tokens(ClusterSecret secret, Duration lifetime, InstantSource clock) {
+    public Tokens(ClusterSecret secret, Duration lifetime, Permits permits, InstantSource clock) {
+        this.permits = permits;
         this.key = secret.keyFor("access tokens");
         this.lifetime = lifetime;
         this.clock = clock;
@@ -48,7 +53,9 @@ public final class Tokens {
                 .subject(client.tenant().name())
                 .claim("tenant", client.tenant().id())
                 .claim("home", client.tenant().homeShard())
-                .claim("generation", client.generation())
+                .claim("credential", client.credential())
+                .claim("role", client.role().key())
+                .claim("serial", client.secretSerial())
                 // A JWT counts whole seconds; rounding up keeps the lifetime that the reply promises.
                 .expirationTime(Date.from(clock.instant().plus(lifetime).plusSeconds(1)))
                 .build();
@@ -62,23 +69,30 @@ public final class Tokens {
     }
 
     /** Empty unless the token is ours and has not expired. It does not block. */
-    public Optional<Client> verify(String token) {
+    public Optional<SignedIn> verify(String token) {
         return Optional.ofNullable(token.length() > MAX_TOKEN_CHARS ? null : verified.get(token, this::check))
                 .filter(found -> clock.millis() < found.expiresAtMs())
-                .map(Verified::client);
+                .map(Verified::caller);
     }
 
     private @Nullable Verified check(String token) {
         try {
             SignedJWT parsed = SignedJWT.parse(token);
-            if (!parsed.verify(new MACVerifier(key))) {
+            // Base64 decoders skip stray characters and spare bits, which would give one token endless spellings.
+            boolean canonical = Base64URL.encode(parsed.getSignature().decode()).equals(parsed.getSignature());
+            if (!canonical || !parsed.verify(new MACVerifier(key))) {
                 return null;
             }
             JWTClaimsSet claims = parsed.getJWTClaimsSet();
             Tenant tenant =
                     new Tenant(claims.getIntegerClaim("tenant"), claims.getSubject(), claims.getIntegerClaim("home"));
+            Client client = new Client(
+                    tenant,
+                    claims.getStringClaim("credential"),
+                    TenantRole.named(claims.getStringClaim("role")),
+                    claims.getLongClaim("serial"));
             return new Verified(
-                    new Client(tenant, claims.getLongClaim("generation")),
+                    new SignedIn(client, permits.of(client.secretId())),
                     claims.getExpirationTime().toInstant().toEpochMilli());
         } catch (ParseException | JOSEException | RuntimeException notOurs) {
             return null;

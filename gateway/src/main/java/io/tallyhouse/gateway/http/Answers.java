@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Pass;
-import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
@@ -45,12 +44,12 @@ final class Answers {
             Thread.ofVirtual().name("request").factory());
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger unanswered = new AtomicInteger();
-    private final Guard guard;
+
     private final MeterRegistry metrics;
     private volatile boolean stopping;
 
-    Answers(Guard guard, MeterRegistry metrics) {
-        this.guard = guard;
+    Answers(MeterRegistry metrics) {
+
         this.metrics = metrics;
     }
 
@@ -94,7 +93,7 @@ final class Answers {
         return !stopping
                 && exchange.bodyBytes() <= MAX_SHORTCUT_BYTES
                 && exchange.pass().turn().state() == CompletableFuture.State.SUCCESS
-                && exchange.client().filter(guard::isConfirmed).isPresent();
+                && exchange.isCallerConfirmed();
     }
 
     private void onThread(Exchange exchange, Executor network, Consumer<Response> done) {
@@ -116,7 +115,7 @@ final class Answers {
 
     private Response answer(Exchange exchange) {
         try {
-            exchange.client().ifPresent(guard::confirm);
+            exchange.confirmCaller();
             return exchange.route().handler().handle(exchange.request());
         } catch (RuntimeException | Error problem) {
             return failure(exchange, problem);

@@ -8,6 +8,7 @@ import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Seat;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -40,7 +41,7 @@ public final class Dispatcher {
         this.maxBodyBytes = maxBodyBytes;
         this.budget = new MemoryBudget(bufferBytes);
         this.metrics = metrics;
-        this.answers = new Answers(guard, metrics);
+        this.answers = new Answers(metrics);
         metrics.gauge("tallyhouse.http.buffered.bytes", budget, MemoryBudget::usedBytes);
     }
 
@@ -56,12 +57,13 @@ public final class Dispatcher {
                     "this path takes " + match.byMethod().keySet() + ", not " + head.method());
         }
         String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
-        Client client = null;
+        SignedIn caller = null;
         if (route.audience() == Audience.OPERATOR) {
             guard.requireOperator(authorization);
             connection.operator();
         } else if (route.audience() == Audience.TENANT) {
-            client = guard.identify(authorization);
+            caller = guard.identify(authorization);
+            Client client = caller.client();
             connection.tenant(client.tenant().id());
             admission.check(client.tenant().id(), route.work(), HttpUtil.getContentLength(head, 0L));
             String prefix = match.parameters().get("prefix");
@@ -69,9 +71,10 @@ public final class Dispatcher {
                 throw Failure.FORBIDDEN.because(
                         "this token reaches only /v1/" + client.tenant().name());
             }
+            client.require(route.role());
         }
         long limit = route.audience() == Audience.ANYONE ? MAX_ANONYMOUS_BODY_BYTES : maxBodyBytes;
-        return new Exchange(head, route, match.parameters(), client, limit, budget);
+        return new Exchange(head, route, match.parameters(), caller, limit, budget);
     }
 
     /** Also on a network thread, once the body has arrived. */

@@ -9,8 +9,10 @@ import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.Work;
 import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Permit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +47,7 @@ final class Exchange {
     private final Route route;
     private final Map<String, String> encodedPath;
     private final @Nullable Client client;
+    private final @Nullable Permit permit;
     private final long maxBodyBytes;
     private final MemoryBudget budget;
     private byte[] body = new byte[0];
@@ -56,13 +59,14 @@ final class Exchange {
             HttpRequest head,
             Route route,
             Map<String, String> encodedPath,
-            @Nullable Client client,
+            @Nullable SignedIn caller,
             long maxBodyBytes,
             MemoryBudget budget) {
         this.head = head;
         this.route = route;
         this.encodedPath = encodedPath;
-        this.client = client;
+        this.client = caller == null ? null : caller.client();
+        this.permit = caller == null ? null : caller.permit();
         this.maxBodyBytes = maxBodyBytes;
         this.budget = budget;
         checkSize(HttpUtil.getContentLength(head, 0L));
@@ -104,6 +108,17 @@ final class Exchange {
 
     int bodyBytes() {
         return bodyBytes;
+    }
+
+    /** It may block. */
+    void confirmCaller() {
+        if (permit != null) {
+            permit.confirm();
+        }
+    }
+
+    boolean isCallerConfirmed() {
+        return permit != null && permit.isConfirmed();
     }
 
     Pass pass() {

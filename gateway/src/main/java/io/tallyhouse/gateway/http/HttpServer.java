@@ -15,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhouse.transport.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -38,7 +39,7 @@ public final class HttpServer implements AutoCloseable {
     private final Answers answers;
     private final Channel listener;
 
-    public HttpServer(InetSocketAddress address, Dispatcher dispatcher, Duration idle, int maxConnections) {
+    public HttpServer(InetSocketAddress address, Tls tls, Dispatcher dispatcher, Duration idle, int maxConnections) {
         answers = dispatcher.answers();
         OpenConnections open = new OpenConnections(maxConnections);
         HttpDecoderConfig limits = new HttpDecoderConfig()
@@ -53,6 +54,7 @@ public final class HttpServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        tls.secureClient(channel);
                         channel.pipeline()
                                 .addLast(
                                         new HttpServerCodec(limits),

@@ -2,17 +2,25 @@ package io.tallyhouse.gateway.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.tallyhouse.admission.Work;
+import io.tallyhouse.model.access.TenantRole;
 
 /**
  * One method on one path.
  *
  * @param template a path whose segments may be {@code {parameters}}
+ * @param role the least that a tenant's credential must have
  * @param standard part of Iceberg's REST protocol, and so listed in the config's {@code endpoints}
  */
 public record Route(
-        HttpMethod method, String template, Audience audience, boolean standard, Handler handler, Work work) {
-    Route(HttpMethod method, String template, Audience audience, boolean standard, Handler handler) {
-        this(method, template, audience, standard, handler, RouteWork.of(method, template));
+        HttpMethod method,
+        String template,
+        Audience audience,
+        TenantRole role,
+        boolean standard,
+        Handler handler,
+        Work work) {
+    Route(HttpMethod method, String template, Audience audience, TenantRole role, boolean standard, Handler handler) {
+        this(method, template, audience, role, standard, handler, RouteWork.of(method, template));
     }
 
     /** Whose token a route needs. */
@@ -20,6 +28,10 @@ public record Route(
         ANYONE,
         TENANT,
         OPERATOR
+    }
+
+    Route handledBy(Handler other) {
+        return new Route(method, template, audience, role, standard, other, work);
     }
 
     @Override

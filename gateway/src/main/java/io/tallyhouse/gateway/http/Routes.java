@@ -3,11 +3,13 @@ package io.tallyhouse.gateway.http;
 import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.model.access.TenantRole;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The routing table. It is filled before the server starts. */
 public final class Routes {
@@ -27,21 +29,38 @@ public final class Routes {
 
     private final Map<String, Resource> resources = new LinkedHashMap<>();
 
+    private final Function<Route, Handler> wrapper;
+
+    /** @param wrapper gives the handler that really serves a route */
+    public Routes(Function<Route, Handler> wrapper) {
+        this.wrapper = wrapper;
+    }
+
     /** A tenant's route from Iceberg's specification. Spell the template as that does: clients compare the text. */
     public void standard(HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.TENANT, true, handler));
+        standard(usualRole(method), method, template, handler);
     }
 
+    public void standard(TenantRole role, HttpMethod method, String template, Handler handler) {
+        add(new Route(method, template, Audience.TENANT, role, true, handler));
+    }
+
+    /** GET and HEAD need the read role, and the other methods the write role. */
     public void tenant(HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.TENANT, false, handler));
+        tenant(usualRole(method), method, template, handler);
     }
 
+    public void tenant(TenantRole role, HttpMethod method, String template, Handler handler) {
+        add(new Route(method, template, Audience.TENANT, role, false, handler));
+    }
+
+    /** Any but a GET goes into the cluster's audit log. Its body must be empty or a JSON object. */
     public void operator(HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.OPERATOR, false, handler));
+        add(new Route(method, template, Audience.OPERATOR, TenantRole.ADMIN, false, handler));
     }
 
     public void anyone(HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.ANYONE, false, handler));
+        add(new Route(method, template, Audience.ANYONE, TenantRole.READ, false, handler));
     }
 
     public List<Route> all() {
@@ -63,9 +82,13 @@ public final class Routes {
     private void add(Route route) {
         Resource resource = resources.computeIfAbsent(
                 route.template(), template -> new Resource(SEGMENTS.splitToList(template), new LinkedHashMap<>()));
-        if (resource.byMethod().putIfAbsent(route.method(), route) != null) {
+        if (resource.byMethod().putIfAbsent(route.method(), route.handledBy(wrapper.apply(route))) != null) {
             throw new IllegalArgumentException("two handlers for " + route);
         }
+    }
+
+    private static TenantRole usualRole(HttpMethod method) {
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD) ? TenantRole.READ : TenantRole.WRITE;
     }
 
     private static boolean fits(List<String> template, List<String> segments) {

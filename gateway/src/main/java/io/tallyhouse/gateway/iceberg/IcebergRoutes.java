@@ -10,6 +10,7 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.TenantRole;
 
 /** The standard routes that show or change a table's or view's content. */
 public record IcebergRoutes(Backend backend, IcebergService iceberg) implements RouteSet {
@@ -20,16 +21,17 @@ public record IcebergRoutes(Backend backend, IcebergService iceberg) implements 
         routes.standard(GET, Routes.TABLE, tables::load);
         routes.standard(POST, Routes.TABLE, tables::commit);
         // Java reports after every scan and commit if the route is listed. We have no use for it, so it is not.
-        routes.tenant(POST, Routes.TABLE + "/metrics", _ -> Response.noContent());
+        routes.tenant(TenantRole.READ, POST, Routes.TABLE + "/metrics", _ -> Response.noContent());
 
         PlanHandlers plans = new PlanHandlers(backend, iceberg.planner());
-        routes.standard(POST, Routes.TABLE + "/plan", plans::plan);
-        routes.standard(POST, Routes.TABLE + "/tasks", plans::tasks);
+        routes.standard(TenantRole.READ, POST, Routes.TABLE + "/plan", plans::plan);
+        routes.standard(TenantRole.READ, POST, Routes.TABLE + "/tasks", plans::tasks);
 
         ViewHandlers views = new ViewHandlers(backend.home().names(), iceberg.views());
         routes.standard(POST, Routes.NAMESPACE + "/views", views::create);
         routes.standard(GET, Routes.VIEW, views::load);
-        routes.standard(POST, Routes.VIEW, views::commit);
+        routes.standard(
+                POST, Routes.VIEW, request -> backend.audited(request, "alter-view", "", () -> views.commit(request)));
 
         routes.tenant(POST, Routes.NAMESPACE + "/register", refusing("registering a table is"));
         routes.tenant(POST, Routes.NAMESPACE + "/register-view", refusing("registering a view is"));

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Names;
 import io.tallyhouse.catalog.home.Names.Kind;
-import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.http.Json;
@@ -29,10 +29,13 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotRef;
 
 /** Creates, loads and commits to tables. */
 record TableHandlers(Backend backend, IcebergService iceberg) {
-    /** A client that gets 304 keeps its old credentials, so a tag lasts only this fraction of their life. */
+    /** A client that gets 304 keeps its old credentials, so a tag lasts only this fraction of their life, and is for one secret. */
     private static final int TAGS_PER_HOLD = 25;
 
     private static final String METADATA_LOCATION = "metadata-location";
@@ -48,7 +51,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 ? names().stage(request.tenant(), name, definition)
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
         Listing listing = iceberg.loader().afterChange(table);
-        return reply(iceberg.loader().metadataJson(listing), access(request.tenant(), listing, !staged, now));
+        return reply(iceberg.loader().metadataJson(listing), access(request.client(), listing, !staged, now));
     }
 
     Response load(Request request) {
@@ -60,8 +63,11 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Listing listing = backend.onTable(request, iceberg.loader()::load);
         long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
         String tag = "\"%s\""
-                .formatted(
-                        Hashing.murmur3_128().hashString(listing.metadataLocation() + " " + snapshots + period, UTF_8));
+                .formatted(Hashing.murmur3_128()
+                        .hashString(
+                                listing.metadataLocation() + " " + snapshots + period + " "
+                                        + request.client().secretSerial(),
+                                UTF_8));
         Response response = request.header("If-None-Match")
                         .filter(tags -> tags.contains(tag))
                         .isPresent()
@@ -70,18 +76,41 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                         snapshots.equals("refs")
                                 ? Json.write(listing::writeReferencedMetadata)
                                 : iceberg.loader().metadataJson(listing),
-                        access(request.tenant(), listing, true, now));
+                        access(request.client(), listing, true, now));
         return response.header("ETag", tag);
     }
 
     Response commit(Request request) {
         CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey());
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
-        TableId table = commit.createsTable() ? completeStaged(request, commit, meant) : change(request, commit, meant);
+        TableId table =
+                commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
         Listing listing = iceberg.loader().afterChange(table);
         return reply(
                 iceberg.loader().metadataJson(listing),
                 Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
+    }
+
+    private TableId auditedChange(Request request, CommitRequest commit, Optional<TableId> meant) {
+        String altered = commit.updates().stream()
+                .filter(TableHandlers::isDdl)
+                .map(update -> update.getClass().getSimpleName())
+                .distinct()
+                .collect(Collectors.joining(" "));
+        return altered.isEmpty()
+                ? change(request, commit, meant)
+                : backend.audited(request, "alter-table", altered, () -> change(request, commit, meant));
+    }
+
+    /** All but what an engine sends to write data or statistics. */
+    private static boolean isDdl(MetadataUpdate update) {
+        return switch (update) {
+            case MetadataUpdate.SetSnapshotRef ref -> !ref.name().equals(SnapshotRef.MAIN_BRANCH);
+            case MetadataUpdate.AddSnapshot _,
+                    MetadataUpdate.SetStatistics _,
+                    MetadataUpdate.SetPartitionStatistics _ -> false;
+            default -> true;
+        };
     }
 
     private TableId change(Request request, CommitRequest commit, Optional<TableId> meant) {
@@ -119,9 +148,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     }
 
     /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */
-    private ObjectNode access(Tenant tenant, Listing listing, boolean named, Instant heldAfter) {
-        StorageAccess.Grant grant =
-                backend.storage().readWrite(tenant, listing.table(), heldAfter.plus(holdDuration()));
+    private ObjectNode access(Client client, Listing listing, boolean named, Instant heldAfter) {
+        StorageAccess.Grant grant = backend.storage().forRole(client, listing.table(), heldAfter.plus(holdDuration()));
         ObjectNode fields = Json.object().putPOJO("config", grant.config());
         fields.set("storage-credentials", grant.storageCredentials());
         return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;

@@ -18,7 +18,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 
-/** Credentials that read and write one table's location. */
+/** Credentials for one table's location: they write it too, unless the caller has only the read role. */
 public record CredentialRoutes(Backend backend) implements RouteSet {
     private static final Duration LONGEST_LIFETIME = Duration.ofHours(1);
     /** Covers an upload that starts just before its credentials end, and clocks that differ. */
@@ -45,7 +45,7 @@ public record CredentialRoutes(Backend backend) implements RouteSet {
                 List.of(LONGEST_LIFETIME, backend.catalog().pins().holdDuration()));
         Instant expiresAt = backend.clock().instant().plus(lifetime);
         backend.catalog().commits().allowWrites(table, lifetime.plus(lifetime.dividedBy(MARGIN_DIVISOR)));
-        StorageAccess.Grant grant = backend.storage().readWrite(request.tenant(), table.id(), expiresAt);
+        StorageAccess.Grant grant = backend.storage().forRole(request.client(), table.id(), expiresAt);
         return Response.json(Json.object().set("storage-credentials", grant.storageCredentials()))
                 .header("Cache-Control", "no-store");
     }

@@ -34,7 +34,10 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
                 Routes.TABLE + "/snapshots",
                 request -> backend.onTable(request, table -> snapshots(request, table)));
         routes.tenant(GET, Routes.TABLE + "/files", this::files);
-        routes.tenant(POST, Routes.TABLE + "/restore", this::restore);
+        routes.tenant(
+                POST,
+                Routes.TABLE + "/restore",
+                request -> backend.audited(request, "restore", "", () -> restore(request)));
     }
 
     private Response snapshots(Request request, TableRef table) {

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 
 /** Tenants' limits and usage. */
 public record LimitRoutes(Backend backend) implements RouteSet {
-    private static final String TENANT = "/admin/v1/tenants/{tenant}";
+    private static final String TENANT = TenantRoutes.TENANT;
 
     @Override
     public void addTo(Routes routes) {

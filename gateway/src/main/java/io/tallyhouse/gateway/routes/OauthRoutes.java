@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Tenants;
+import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.auth.Tokens;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -64,7 +65,9 @@ public record OauthRoutes(Tenants tenants, Tokens tokens, Admission admission) i
             return tenants.authenticate(parts.getFirst(), parts.getLast());
         }
         return exchange
-                ? tokens.verify(form.getOrDefault("subject_token", "")).filter(tenants::isCurrent)
+                ? tokens.verify(form.getOrDefault("subject_token", ""))
+                        .map(SignedIn::client)
+                        .filter(tenants::isCurrent)
                 : Optional.empty();
     }
 

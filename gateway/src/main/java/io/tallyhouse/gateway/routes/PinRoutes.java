@@ -16,6 +16,7 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -61,9 +62,9 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
 
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(POST, Routes.TABLE + "/pins", this::take);
-        routes.tenant(POST, PIN + "/renew", this::renew);
-        routes.tenant(DELETE, PIN, this::release);
+        routes.tenant(TenantRole.READ, POST, Routes.TABLE + "/pins", this::take);
+        routes.tenant(TenantRole.READ, POST, PIN + "/renew", this::renew);
+        routes.tenant(TenantRole.READ, DELETE, PIN, this::release);
         routes.tenant(GET, PIN + "/files", this::files);
     }
 
@@ -73,20 +74,24 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
         Duration lease = lease(body);
         boolean reserve = body.flag(RESERVE);
         boolean withLayout = body.flag(WITH_LAYOUT);
+        if (reserve) {
+            request.client().require(TenantRole.WRITE);
+        }
         if (reserve && !choice.isHead()) {
             throw Failure.INVALID.because("only a pin of the head can reserve its files");
         }
         return backend.onTable(request, table -> {
             OptionalLong snapshotId = choice.resolve(backend.catalog().tables(), table);
             Pin pin = reserve ? pins().reserve(table, lease) : pins().pin(table, snapshotId, lease);
-            return described(table.id(), pin, withLayout);
+            return described(request, table.id(), pin, withLayout);
         });
     }
 
     private Response renew(Request request) {
         PinId id = PinId.inPath(request);
         Fields body = new Fields(request.json());
-        return described(id.table(), pins().renew(id.table(), id.number(), lease(body)), body.flag(WITH_LAYOUT));
+        return described(
+                request, id.table(), pins().renew(id.table(), id.number(), lease(body)), body.flag(WITH_LAYOUT));
     }
 
     private Response release(Request request) {
@@ -101,7 +106,7 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
         return files.page(request, "pins/" + id, TableRef.byId(id.table()), () -> OptionalLong.of(snapshotId));
     }
 
-    private Response described(TableId table, Pin pin, boolean withLayout) {
+    private Response described(Request request, TableId table, Pin pin, boolean withLayout) {
         Instant credentialsEnd = Instant.ofEpochMilli(pin.getExpiresAtMs()).plus(CREDENTIAL_MARGIN);
         return Response.json((withLayout ? layout(table, pin) : Json.object())
                         .put("pin-id", new PinId(table, pin.getNumber()).toString())
@@ -112,7 +117,7 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
                         .set(
                                 "storage-credentials",
                                 backend.storage()
-                                        .readOnly(table, credentialsEnd)
+                                        .readOnly(request.client(), table, credentialsEnd)
                                         .storageCredentials()))
                 .header("Cache-Control", "no-store");
     }

@@ -31,6 +31,7 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -54,10 +55,11 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
 
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(POST, QUERIES, this::submit);
+        routes.tenant(TenantRole.READ, POST, QUERIES, this::submit);
         routes.tenant(GET, QUERIES, request -> list(request, request.tenant().id()));
         routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)));
         routes.tenant(
+                TenantRole.READ,
                 DELETE,
                 QUERIES + ONE,
                 request -> cancel(request, request.tenant().id()));

@@ -31,8 +31,12 @@ public record TagRoutes(Backend backend) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
         routes.tenant(GET, Routes.TABLE + "/tags", request -> backend.onTable(request, this::list));
-        routes.tenant(PUT, TAG, this::set);
-        routes.tenant(DELETE, TAG, this::remove);
+        routes.tenant(
+                PUT, TAG, request -> backend.audited(request, "set-tag", request.path("tag"), () -> set(request)));
+        routes.tenant(
+                DELETE,
+                TAG,
+                request -> backend.audited(request, "remove-tag", request.path("tag"), () -> remove(request)));
     }
 
     private Response list(TableRef table) {

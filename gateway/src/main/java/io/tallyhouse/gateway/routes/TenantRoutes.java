@@ -6,9 +6,9 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.catalog.home.Tenants;
 import io.tallyhouse.gateway.auth.ClientSecrets;
-import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
@@ -20,9 +20,10 @@ import io.tallyhouse.model.catalog.Retention;
 import java.util.Set;
 
 /** The operator's routes for tenants. */
-public record TenantRoutes(Tenants tenants, ClientSecrets secrets, Guard guard, Paging paging) implements RouteSet {
+public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits permits, Paging paging)
+        implements RouteSet {
     private static final String TENANTS = "/admin/v1/tenants";
-    private static final String TENANT = TENANTS + "/{tenant}";
+    static final String TENANT = TENANTS + "/{tenant}";
     private static final String MAX_AGE = "max-snapshot-age-ms";
     private static final String MIN_SNAPSHOTS = "min-snapshots-to-keep";
     private static final String MAX_SNAPSHOTS = "max-snapshots-to-keep";
@@ -36,6 +37,8 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, Guard guard, 
                 request -> paging.byName(request, "tenants", tenants::list).respond("tenants", Json::tree));
         routes.operator(GET, TENANT, request -> Response.json(Json.tree(tenants.status(request.path("tenant")))));
         routes.operator(DELETE, TENANT, this::delete);
+        routes.operator(POST, TENANT + "/suspend", request -> setSuspended(request, true));
+        routes.operator(POST, TENANT + "/resume", request -> setSuspended(request, false));
         routes.operator(POST, TENANT + "/secret", this::replaceSecret);
         routes.operator(GET, TENANT + "/retention", request -> described(tenants.retention(request.path("tenant"))));
         routes.operator(PUT, TENANT + "/retention", this::setRetention);
@@ -50,16 +53,22 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, Guard guard, 
     private Response replaceSecret(Request request) {
         String name = request.path("tenant");
         String secret = secrets.make("replace " + name, request.requestKey().map(RequestKey::getKey));
-        Client client = tenants.replaceSecret(name, secret);
-        guard.forget(name);
-        return enrolled(client, secret);
+        return enrolled(permits.changing(tenants.named(name), () -> tenants.replaceSecret(name, secret)), secret);
+    }
+
+    private Response setSuspended(Request request, boolean suspended) {
+        String name = request.path("tenant");
+        return Response.json(
+                Json.tree(permits.changing(tenants.named(name), () -> tenants.setSuspended(name, suspended))));
     }
 
     private Response delete(Request request) {
         String name = request.path("tenant");
-        tenants.delete(name);
-        guard.forget(name);
-        return Response.json(Json.tree(new Tenants.Status(name, "deleting"))).status(202);
+        return permits.changing(tenants.named(name), () -> {
+            tenants.delete(name);
+            return Response.json(Json.tree(new Tenants.Status(name, "deleting")))
+                    .status(202);
+        });
     }
 
     private Response setRetention(Request request) {

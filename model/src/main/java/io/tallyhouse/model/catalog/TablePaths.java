@@ -1,9 +1,9 @@
 package io.tallyhouse.model.catalog;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Segments;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -16,7 +16,6 @@ public final class TablePaths {
     /** Some readers cut a URI at these, and would read another file than the one that was checked. */
     private static final CharMatcher AMBIGUOUS = CharMatcher.anyOf("?#\\").or(CharMatcher.javaIsoControl());
 
-    private static final Splitter SEGMENTS = Splitter.on('/');
     private static final int MAX_PATH_BYTES =
             ObjectStore.MAX_KEY_BYTES - new TableId(1, 1, 0).keyPrefix().length();
 
@@ -53,13 +52,10 @@ public final class TablePaths {
     }
 
     private static boolean isPlain(String path) {
-        for (String segment : SEGMENTS.split(path)) {
-            if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
-                return false;
-            }
-        }
         try {
-            return AMBIGUOUS.matchesNoneOf(path) && Utf8.encodedLength(path) <= MAX_PATH_BYTES;
+            return Segments.allPlain(path)
+                    && AMBIGUOUS.matchesNoneOf(path)
+                    && Utf8.encodedLength(path) <= MAX_PATH_BYTES;
         } catch (IllegalArgumentException unpairedSurrogate) {
             return false;
         }

@@ -2,6 +2,7 @@ package io.tallyhouse.node.client;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -40,6 +42,14 @@ public final class ClusterOptions {
             description = "For an operator's commands without --dir. Or set TALLYHOUSE_ADMIN_TOKEN.")
     @Nullable
     Path adminTokenFile;
+
+    @Option(
+            names = "--ca-file",
+            scope = ScopeType.INHERIT,
+            paramLabel = "F",
+            description = "Trust only the authorities in this PEM file. Or set TALLYHOUSE_CA_FILE.")
+    @Nullable
+    Path caFile;
 
     /** Whether the arguments themselves name a cluster. */
     public boolean isGiven() {
@@ -76,6 +86,14 @@ public final class ClusterOptions {
         return variable("ADMIN_TOKEN")
                 .orElseThrow(() -> Failure.INVALID.because(
                         "give the admin token with --admin-token-file or TALLYHOUSE_ADMIN_TOKEN"));
+    }
+
+    public SSLContext trust() throws IOException {
+        Optional<Path> local = directory();
+        return caFile == null && local.isPresent()
+                ? ClusterFile.read(local.get()).trust()
+                : Trust.of(
+                        Optional.ofNullable(caFile).or(() -> variable("CA_FILE").map(Path::of)));
     }
 
     /** The environment counts only when the arguments name no cluster, so one's secrets never go to another. */

@@ -23,7 +23,9 @@ final class Connection {
 
     Tallyhouse open() throws IOException {
         return Tallyhouse.connect(
-                cluster.urls(), new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)));
+                cluster.urls(),
+                new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)),
+                cluster.trust());
     }
 
     void asAdmin(Action<Admin> action) throws IOException, InterruptedException {

@@ -39,7 +39,7 @@ public final class TenantCommand extends ClientCommand {
         connection.asAdmin(admin -> admin.tenants().forEach(this::print));
     }
 
-    @Command(name = "new-secret", description = "Replace a tenant's secret.")
+    @Command(name = "new-secret", description = "Replace the secret of a tenant's first credential, at once.")
     void newSecret(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
         connection.asAdmin(admin -> handOver(admin.replaceSecret(name)));
     }
@@ -63,6 +63,16 @@ public final class TenantCommand extends ClientCommand {
             @Parameters(index = "1..*", arity = "0..*", paramLabel = "LIMIT=VALUE") @Nullable Map<String, Long> changes)
             throws IOException, InterruptedException {
         connection.asAdmin(admin -> print(changes == null ? admin.limits(name) : admin.changeLimits(name, changes)));
+    }
+
+    @Command(description = "Lock a tenant out of every port within a minute. It keeps all that it has.")
+    void suspend(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
+        connection.asAdmin(admin -> admin.suspend(name));
+    }
+
+    @Command(description = "End a tenant's suspension.")
+    void resume(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
+        connection.asAdmin(admin -> admin.resume(name));
     }
 
     @Command(description = "Show what a tenant has used.")

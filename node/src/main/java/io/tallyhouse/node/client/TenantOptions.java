@@ -49,13 +49,17 @@ final class TenantOptions {
         asTenant(signedIn -> action.run(signedIn.table(table)));
     }
 
+    String name() {
+        return Optional.ofNullable(tenant)
+                .or(() -> ClusterOptions.variable("TENANT"))
+                .orElseThrow(() -> Failure.INVALID.because("name a tenant with --tenant or --credentials"));
+    }
+
     private TenantCredentials credentials() throws IOException {
         if (credentialsFile != null) {
             return SavedCredentials.read(credentialsFile);
         }
-        String name = Optional.ofNullable(tenant)
-                .or(() -> ClusterOptions.variable("TENANT"))
-                .orElseThrow(() -> Failure.INVALID.because("name a tenant with --tenant or --credentials"));
+        String name = name();
         Optional<String> id = ClusterOptions.variable("CLIENT_ID");
         Optional<String> secret = ClusterOptions.variable("CLIENT_SECRET");
         if (id.isPresent() && secret.isPresent()) {

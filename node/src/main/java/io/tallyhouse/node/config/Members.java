@@ -70,8 +70,8 @@ public final class Members {
                         ? value(lines, key(id, "roles"), Members::roles, "some of catalog, store and worker")
                         : EnumSet.allOf(Role.class),
                 value(lines, key(id, "peer-address"), Members::hostAndPort, "host:port"),
-                value(lines, key(id, "url"), Members::url, "http://host:port"),
-                value(lines, key(id, "s3-url"), Members::url, "http://host:port"));
+                value(lines, key(id, "url"), Members::url, "http://host:port or https://host:port"),
+                value(lines, key(id, "s3-url"), Members::url, "http://host:port or https://host:port"));
     }
 
     private static String key(String id, String field) {
@@ -106,7 +106,8 @@ public final class Members {
 
     private static URI url(String text) {
         URI url = URI.create(text.replaceFirst("/$", ""));
-        if (url.getHost() == null || !url.toString().equals("http://" + url.getHost() + ":" + url.getPort())) {
+        if (url.getHost() == null
+                || !url.toString().matches("https?://" + Pattern.quote(url.getHost() + ":" + url.getPort()))) {
             throw new IllegalArgumentException("more or less than a scheme, host and port");
         }
         hostAndPort(url.getAuthority());

@@ -6,11 +6,16 @@ import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.transport.PemTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One node's checked configuration. Not a record, whose {@code toString} would show the secrets. */
 public final class NodeConfig {
@@ -21,7 +26,9 @@ public final class NodeConfig {
     private final ClusterNode self;
     private final Path directory;
     private final ClusterSecret secret;
-    private final String adminToken;
+    private final List<String> adminTokens;
+    private final Path file;
+    private final Optional<PemTls.Sources> tlsSources;
 
     /** @param file where the lines are or will be kept */
     public NodeConfig(Path file, Map<String, String> lines) {
@@ -36,9 +43,14 @@ public final class NodeConfig {
                         () -> new IllegalArgumentException("no member.%s.* settings place this node".formatted(id)));
         directory = file.toAbsolutePath().resolveSibling(required(settings, NodeSettings.DIRECTORY));
         secret = new ClusterSecret(required(settings, NodeSettings.CLUSTER_SECRET));
-        adminToken = required(settings, NodeSettings.ADMIN_TOKEN);
-        if (adminToken.length() < MIN_TOKEN_LENGTH) {
-            throw new IllegalArgumentException("admin.token needs at least " + MIN_TOKEN_LENGTH + " characters");
+        adminTokens = adminTokens(settings);
+        this.file = file.toAbsolutePath();
+        tlsSources = findTlsSources();
+        String scheme = tlsSources.isPresent() ? "https" : "http";
+        if (!self.url().getScheme().equals(scheme) || !self.s3Url().getScheme().equals(scheme)) {
+            throw new IllegalArgumentException(
+                    "%s tls.certificate, expected %s://host:port as this member's url and s3-url"
+                            .formatted(tlsSources.isPresent() ? "with" : "without", scheme));
         }
     }
 
@@ -67,7 +79,31 @@ public final class NodeConfig {
     }
 
     public String adminToken() {
-        return adminToken;
+        return adminTokens.getFirst();
+    }
+
+    public List<String> adminTokens() {
+        return adminTokens;
+    }
+
+    public Path file() {
+        return file;
+    }
+
+    /** Empty if the node serves without TLS. */
+    public Optional<PemTls.Sources> tlsSources() {
+        return tlsSources;
+    }
+
+    /** Reads and tries the certificate. */
+    public Optional<PemTls> loadTls() throws IOException {
+        Set<String> hosts = Stream.of(
+                        self.peerAddress(),
+                        self.url().getAuthority(),
+                        self.s3Url().getAuthority())
+                .map(address -> HostAndPort.fromString(address).getHost())
+                .collect(Collectors.toSet());
+        return tlsSources.isPresent() ? Optional.of(new PemTls(tlsSources.get(), hosts)) : Optional.empty();
     }
 
     public InetSocketAddress peerListenAddress() {
@@ -90,12 +126,43 @@ public final class NodeConfig {
         if (address.isUnresolved()) {
             throw new IllegalArgumentException("cannot listen on " + host + ": no such host");
         }
-        if (!address.getAddress().isLoopbackAddress() && !settings.get(NodeSettings.PLAINTEXT_BEYOND_LOOPBACK)) {
+        if (!address.getAddress().isLoopbackAddress()
+                && tlsSources.isEmpty()
+                && !settings.get(NodeSettings.PLAINTEXT_BEYOND_LOOPBACK)) {
             throw new IllegalArgumentException(
-                    "%s is not a loopback address, and there is no TLS; on a trusted network, set %s=true"
+                    "%s is not a loopback address, and there is no TLS; set tls.certificate, or on a trusted network %s=true"
                             .formatted(host, NodeSettings.PLAINTEXT_BEYOND_LOOPBACK.key()));
         }
         return address;
+    }
+
+    private Optional<PemTls.Sources> findTlsSources() {
+        if (Stream.of(NodeSettings.TLS_CERTIFICATE, NodeSettings.TLS_KEY, NodeSettings.TLS_AUTHORITY)
+                .allMatch(setting -> settings.get(setting).isEmpty())) {
+            return Optional.empty();
+        }
+        return Optional.of(new PemTls.Sources(
+                file.resolveSibling(required(settings, NodeSettings.TLS_CERTIFICATE)),
+                file.resolveSibling(required(settings, NodeSettings.TLS_KEY)),
+                Optional.of(settings.get(NodeSettings.TLS_AUTHORITY))
+                        .filter(name -> !name.isEmpty())
+                        .map(file::resolveSibling)));
+    }
+
+    private static List<String> adminTokens(Settings settings) {
+        List<String> tokens = Stream.of(
+                        required(settings, NodeSettings.ADMIN_TOKEN), settings.get(NodeSettings.SECOND_ADMIN_TOKEN))
+                .filter(token -> !token.isEmpty())
+                .toList();
+        if (tokens.stream().anyMatch(token -> token.length() < MIN_TOKEN_LENGTH)) {
+            throw new IllegalArgumentException(
+                    "admin.token needs at least " + MIN_TOKEN_LENGTH + " characters, as does a second one");
+        }
+        if (tokens.contains(settings.get(NodeSettings.CLUSTER_SECRET))) {
+            throw new IllegalArgumentException(
+                    "an admin token is sent with requests, so it cannot be the cluster's secret");
+        }
+        return tokens;
     }
 
     private static String required(Settings settings, Setting<String> setting) {

@@ -1,17 +1,28 @@
 package io.tallyhouse.node.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.cluster.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** {@code cluster.json}: how to reach a local cluster. */
-public record ClusterFile(@JsonProperty("admin-token") String adminToken, List<Entry> nodes) {
+public record ClusterFile(
+        @JsonProperty("admin-token") String adminToken,
+
+        @JsonProperty("ca-file") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        String caFile,
+
+        List<Entry> nodes) {
     public static final String NAME = "cluster.json";
 
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -37,6 +48,11 @@ public record ClusterFile(@JsonProperty("admin-token") String adminToken, List<E
         } catch (JacksonException damaged) {
             throw new IOException(file + " is damaged; `tallyhouse up` writes it again", damaged);
         }
+    }
+
+    /** What a client needs for a cluster with TLS. */
+    public SSLContext trust() throws IOException {
+        return Trust.of(Optional.ofNullable(caFile).map(Path::of));
     }
 
     void write(Path directory) throws IOException {

@@ -72,7 +72,11 @@ record Layout(Path directory) {
         for (String id : ids(nodes).reversed()) {
             Path file = configFile(id);
             Map<String, String> lines = new HashMap<>(exists() && Files.exists(file) ? ConfigFile.read(file) : shared);
-            Map<String, String> placement = placement(id, nodes, firstPort);
+            boolean tls = !settings.getOrDefault(
+                            NodeSettings.TLS_CERTIFICATE.key(),
+                            lines.getOrDefault(NodeSettings.TLS_CERTIFICATE.key(), ""))
+                    .isEmpty();
+            Map<String, String> placement = placement(id, nodes, firstPort, tls ? "https" : "http");
             for (String key : settings.keySet()) {
                 if (placement.containsKey(key)) {
                     throw new IllegalArgumentException("in a local cluster, " + key + " cannot be set");
@@ -88,12 +92,13 @@ record Layout(Path directory) {
         }
     }
 
-    private static Map<String, String> placement(String self, int nodes, int firstPort) {
+    private static Map<String, String> placement(String self, int nodes, int firstPort, String scheme) {
         Map<String, String> lines =
                 new HashMap<>(Map.of(NodeSettings.ID.key(), self, NodeSettings.DIRECTORY.key(), self));
         int port = firstPort;
         for (String id : ids(nodes)) {
-            lines.putAll(Members.lines(id, "127.0.0.1:" + (port + 2), loopback(port), loopback(port + 1)));
+            lines.putAll(
+                    Members.lines(id, "127.0.0.1:" + (port + 2), loopback(scheme, port), loopback(scheme, port + 1)));
             port += PORTS_PER_NODE;
         }
         return lines;
@@ -105,11 +110,11 @@ record Layout(Path directory) {
                 .toList();
     }
 
-    private static URI loopback(int port) {
-        return URI.create("http://127.0.0.1:" + port);
+    private static URI loopback(String scheme, int port) {
+        return URI.create(scheme + "://127.0.0.1:" + port);
     }
 
-    private static String newSecret() {
+    static String newSecret() {
         byte[] secret = new byte[32];
         new SecureRandom().nextBytes(secret);
         return HexFormat.of().formatHex(secret);

@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.node.config.NodeSettings;
 import io.tallyhouse.node.local.NodeProcesses.Lifetime;
+import io.tallyhouse.transport.PemTls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /** A cluster on this machine's loopback interface, one process a node. */
 public final class LocalCluster implements AutoCloseable {
@@ -36,7 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Layout layout;
     private final NodeProcesses processes;
     private final Closeable ports;
-    private volatile ClusterFile description = new ClusterFile("", List.of());
+    private volatile ClusterFile description = new ClusterFile("", null, List.of());
 
     private LocalCluster(Layout layout, NodeProcesses processes, Closeable ports) {
         this.layout = layout;
@@ -92,8 +95,26 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Gives every node a new admin token in place of all that it had. Those that run follow within a second or two. */
+    public static void replaceAdminToken(Path directory) throws IOException {
+        ClusterFile before = ClusterFile.read(directory);
+        Layout layout = Layout.in(directory);
+        try (FileChannel _ = lock(layout)) {
+            String token = Layout.newSecret();
+            layout.configure(
+                    layout.nodeIds().size(),
+                    layout.firstPort(),
+                    Map.of(NodeSettings.ADMIN_TOKEN.key(), token, NodeSettings.SECOND_ADMIN_TOKEN.key(), ""));
+            new ClusterFile(token, before.caFile(), before.nodes()).write(layout.directory());
+        }
+    }
+
     public String adminToken() {
         return description.adminToken();
+    }
+
+    public SSLContext trust() throws IOException {
+        return description.trust();
     }
 
     public List<ClusterFile.Entry> nodes() {
@@ -122,8 +143,8 @@ public final class LocalCluster implements AutoCloseable {
     public void up() throws IOException, InterruptedException {
         Map<String, Long> startedAtLogByte = new HashMap<>();
         long beganNanos = System.nanoTime();
-        try (Readiness readiness = new Readiness()) {
-            describe();
+        describe();
+        try (Readiness readiness = new Readiness(trust())) {
             for (; ; Thread.sleep(POLL)) {
                 startThoseDown(startedAtLogByte);
                 Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
@@ -186,9 +207,14 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void describe() throws IOException {
         List<ClusterFile.Entry> entries = new ArrayList<>();
         String adminToken = "";
+        String caFile = null;
         for (String id : layout.nodeIds()) {
             NodeConfig config = layout.config(id);
             adminToken = config.adminToken();
+            caFile = config.tlsSources()
+                    .flatMap(PemTls.Sources::authority)
+                    .map(Path::toString)
+                    .orElse(null);
             entries.add(new ClusterFile.Entry(
                     id,
                     config.self().url(),
@@ -196,7 +222,7 @@ public final class LocalCluster implements AutoCloseable {
                     processes.latestPid(id),
                     config.directory().toString()));
         }
-        description = new ClusterFile(adminToken, entries);
+        description = new ClusterFile(adminToken, caFile, entries);
         description.write(layout.directory());
     }
 

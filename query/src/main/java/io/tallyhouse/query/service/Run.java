@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Timer;
 import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.QuerySubmitters;
 import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.Query;
@@ -13,6 +14,7 @@ import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.Outcome;
 import io.tallyhouse.query.engine.Statement;
@@ -117,7 +119,7 @@ final class Run {
                 Integer.toString(query.getId().getTenant()),
                 job.getSql(),
                 job.getNamespace(),
-                false,
+                !QuerySubmitters.clientOf(query).role().includes(TenantRole.WRITE),
                 job.getDescribeOnly());
         Outcome outcome = workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
         Result.Builder result = pages.finish().setFilesRead(outcome.filesRead()).setBytesRead(outcome.bytesRead());

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.transport.Tls;
 import java.time.Duration;
 
 /** Sets up each new connection. */
@@ -17,13 +18,15 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
             .setMaxHeaderSize(MAX_HEAD_PART_BYTES)
             .setMaxChunkSize(64 * 1024);
 
+    private final Tls tls;
     private final Dispatcher dispatcher;
     private final Admission admission;
     private final Duration idle;
     private final Duration stall;
     private final OpenConnections open;
 
-    Acceptor(Dispatcher dispatcher, Admission admission, Settings settings, MeterRegistry meters) {
+    Acceptor(Tls tls, Dispatcher dispatcher, Admission admission, Settings settings, MeterRegistry meters) {
+        this.tls = tls;
         this.dispatcher = dispatcher;
         this.admission = admission;
         this.idle = settings.get(S3Settings.IDLE);
@@ -35,6 +38,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     @Override
     protected void initChannel(SocketChannel channel) {
 
+        tls.secureClient(channel);
         Inbound inbound = new Inbound(channel.config());
         channel.pipeline().addLast(new HttpServerCodec(LIMITS), inbound);
         open.opened(channel);

@@ -6,6 +6,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.model.access.Permits;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -30,6 +32,7 @@ final class Authenticator {
     private static final int CACHE_ENTRY_BYTES = 640;
 
     private final SignedCredentials credentials;
+    private final Permits permits;
     private final InstantSource clock;
     private final Cache<SessionName, Session> sessions = Caffeine.newBuilder()
             .maximumSize(CACHE_BYTES / CACHE_ENTRY_BYTES)
@@ -38,11 +41,12 @@ final class Authenticator {
 
     private record SessionName(String accessKeyId, String token, String scope) {}
 
-    private record Session(Grant grant, SigningKey key) {}
+    private record Session(Grant grant, Permit permit, SigningKey key) {}
 
-    record Caller(Grant grant, SignatureChain signatures) {}
+    record Caller(Grant grant, Permit permit, SignatureChain signatures) {}
 
-    Authenticator(SignedCredentials credentials, InstantSource clock) {
+    Authenticator(SignedCredentials credentials, Permits permits, InstantSource clock) {
+        this.permits = permits;
         this.credentials = credentials;
         this.clock = clock;
     }
@@ -69,12 +73,17 @@ final class Authenticator {
             throw S3Error.EXPIRED_TOKEN.because(
                     "the credentials expired at " + session.grant().expiresAt());
         }
-        return new Caller(session.grant(), new SignatureChain(session.key(), timestamp, authorization.signature()));
+        session.permit().screen();
+        return new Caller(
+                session.grant(),
+                session.permit(),
+                new SignatureChain(session.key(), timestamp, authorization.signature()));
     }
 
     private Session open(SessionName name) {
         SignedCredentials.Verified verified = credentials.verify(name.accessKeyId(), name.token());
-        return new Session(verified.grant(), new SigningKey(verified.secret(), name.scope()));
+        return new Session(
+                verified.grant(), permits.of(verified.holder()), new SigningKey(verified.secret(), name.scope()));
     }
 
     private static void checkTime(String timestamp, Authorization authorization, Instant now) {

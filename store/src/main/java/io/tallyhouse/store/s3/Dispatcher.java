@@ -58,6 +58,7 @@ final class Dispatcher {
         String operationName = "UNKNOWN";
         try {
             Call call = authenticate(exchange);
+            call.caller().permit().confirm();
             takeSeat(seat, call);
             Operation operation = Operation.of(exchange.request(), call.target());
             operationName = operation.name();
@@ -83,7 +84,7 @@ final class Dispatcher {
             }
             Target target = Target.parse(exchange.request().uri());
             return new Call(exchange, target, authenticator.authenticate(exchange.request(), target));
-        } catch (S3Exception stranger) {
+        } catch (S3Exception | RequestException stranger) {
             exchange.closeAfterReply();
             throw stranger;
         }
@@ -106,11 +107,11 @@ final class Dispatcher {
             Pass pass = turn(tenant, call.exchange());
             Pass.Outcome outcome = Pass.Outcome.FAILED;
             try {
-                call.exchange().chargeBytesTo(pass);
+                call.exchange().moveBytesUnder(pass, call.caller().permit()::confirm);
                 run(operation, call);
                 outcome = Pass.Outcome.DONE;
             } finally {
-                call.exchange().chargeBytesTo(Pass.FREE);
+                call.exchange().moveBytesUnder(Pass.FREE, () -> {});
                 pass.finish(outcome, 0);
             }
         } finally {

@@ -36,6 +36,7 @@ final class Exchange {
     private @Nullable HttpResponseStatus status;
     private boolean reusable;
     private Pass pass = Pass.FREE;
+    private Runnable accessCheck = () -> {};
 
     Exchange(HttpRequest request, SocketChannel channel, Inbound inbound, Duration stall) {
         this.request = request;
@@ -111,7 +112,9 @@ final class Exchange {
         transmit(LastHttpContent.EMPTY_LAST_CONTENT, 0);
     }
 
-    void chargeBytesTo(Pass charged) {
+    /** @param check runs for each piece of a body, so that a slow transfer does not outlast its credentials' revocation */
+    void moveBytesUnder(Pass charged, Runnable check) {
+        accessCheck = check;
         pass = charged;
     }
 
@@ -143,6 +146,7 @@ final class Exchange {
             if (pauseNanos > 0) {
                 Uninterruptibles.sleepUninterruptibly(pauseNanos, TimeUnit.NANOSECONDS);
             }
+            accessCheck.run();
         }
     }
 

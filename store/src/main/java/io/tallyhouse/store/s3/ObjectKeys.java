@@ -1,7 +1,7 @@
 package io.tallyhouse.store.s3;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import io.tallyhouse.model.Segments;
 import io.tallyhouse.model.store.ObjectStore;
 
 /** Gives an object one spelling: a key that some file system or URI library would rewrite is refused. */
@@ -14,10 +14,8 @@ final class ObjectKeys {
     static void check(String key) {
         checkText(key);
         String segments = isDirectoryMarker(key) ? key.substring(0, key.length() - 1) : key;
-        for (String segment : Splitter.on('/').split(segments)) {
-            if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
-                throw S3Error.INVALID_ARGUMENT.because("a key cannot have an empty, '.' or '..' segment");
-            }
+        if (!Segments.allPlain(segments)) {
+            throw S3Error.INVALID_ARGUMENT.because("a key cannot have an empty, '.' or '..' segment");
         }
     }
 

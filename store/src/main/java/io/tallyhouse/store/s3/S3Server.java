@@ -12,9 +12,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.access.Permits;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.transport.Tls;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -33,17 +35,19 @@ public final class S3Server implements AutoCloseable {
 
     public static S3Server start(
             InetSocketAddress address,
+            Tls tls,
             ObjectStore store,
             RenderedObjects rendered,
             SignedCredentials credentials,
+            Permits permits,
             UploadReceipts receipts,
             Admission admission,
             Settings settings,
             InstantSource clock,
             MeterRegistry meters) {
         Dispatcher dispatcher = new Dispatcher(
-                new Authenticator(credentials, clock), store, rendered, receipts, admission, settings, meters);
-        Acceptor acceptor = new Acceptor(dispatcher, admission, settings, meters);
+                new Authenticator(credentials, permits, clock), store, rendered, receipts, admission, settings, meters);
+        Acceptor acceptor = new Acceptor(tls, dispatcher, admission, settings, meters);
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
                 new DefaultThreadFactory("s3-io"),

@@ -8,7 +8,9 @@ import com.google.common.io.BaseEncoding;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.model.store.CredentialIssuer;
+import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.store.s3.proto.SessionToken;
 import java.time.Instant;
@@ -30,12 +32,14 @@ public final class SignedCredentials implements CredentialIssuer {
     }
 
     @Override
-    public StorageCredentials issue(TableId table, Access access, Instant expiresAt) {
+    public StorageCredentials issue(SecretId holder, TableId table, Access access, Instant expiresAt) {
         String token = TEXT.encode(SessionToken.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setTenant(table.tenant())
                 .setShard(table.shard())
                 .setSerial(table.serial())
+                .setHomeShard(holder.homeShard())
+                .setSecretSerial(holder.serial())
                 .setWritable(access == Access.READ_WRITE)
                 .setExpiresAtMs(expiresAt.toEpochMilli())
                 .build()
@@ -45,7 +49,7 @@ public final class SignedCredentials implements CredentialIssuer {
     }
 
     /** What a token grants, to whoever proves that they hold the secret. It may have expired. */
-    record Verified(Grant grant, String secret) {}
+    record Verified(Grant grant, SecretId holder, String secret) {}
 
     Verified verify(String accessKeyId, String token) {
         byte[] hash = keyedHash.hashString(token, UTF_8).asBytes();
@@ -58,7 +62,9 @@ public final class SignedCredentials implements CredentialIssuer {
         }
         TableId table = new TableId(fields.getTenant(), fields.getShard(), fields.getSerial());
         return new Verified(
-                new Grant(table, fields.getWritable(), Instant.ofEpochMilli(fields.getExpiresAtMs())), secret(hash));
+                new Grant(table, fields.getWritable(), Instant.ofEpochMilli(fields.getExpiresAtMs())),
+                new SecretId(fields.getHomeShard(), fields.getTenant(), fields.getSecretSerial()),
+                secret(hash));
     }
 
     private static SessionToken parse(String token) {

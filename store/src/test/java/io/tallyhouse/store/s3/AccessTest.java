@@ -116,8 +116,8 @@ class AccessTest {
 
     @Test
     void expiredCredentialsAreRefused() {
-        StorageCredentials expired =
-                Front.ISSUER.issue(Front.TABLE, Access.READ_WRITE, Instant.now().minusSeconds(1));
+        StorageCredentials expired = Front.ISSUER.issue(
+                Front.HOLDER, Front.TABLE, Access.READ_WRITE, Instant.now().minusSeconds(1));
         S3Client client = front.client(Front.forSdk(expired), _ -> {});
 
         assertRefused(400, "ExpiredToken", call(Operation.PUT_OBJECT, client, KEY));
@@ -128,7 +128,11 @@ class AccessTest {
         AwsSessionCredentials own = Front.credentials(Front.OTHER_TENANTS_TABLE, Access.READ_WRITE);
         AwsSessionCredentials wanted = Front.credentials(Front.TABLE, Access.READ_WRITE);
         AwsSessionCredentials elsewhere = Front.forSdk(new SignedCredentials(new ClusterSecret("t".repeat(32)))
-                .issue(Front.TABLE, Access.READ_WRITE, Instant.now().plusSeconds(60)));
+                .issue(
+                        Front.HOLDER,
+                        Front.TABLE,
+                        Access.READ_WRITE,
+                        Instant.now().plusSeconds(60)));
         Function<AwsSessionCredentials, Runnable> put =
                 credentials -> call(Operation.PUT_OBJECT, front.client(credentials, _ -> {}), KEY);
 

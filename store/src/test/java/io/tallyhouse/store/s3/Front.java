@@ -13,12 +13,14 @@ import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.transport.Tls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,6 +49,7 @@ final class Front implements AutoCloseable {
     static final TableId TABLE = new TableId(1, 2, 3);
     static final TableId OTHER_TENANTS_TABLE = new TableId(9, 2, 3);
     static final String PREFIX = TABLE.keyPrefix();
+    static final SecretId HOLDER = new SecretId(1, TABLE.tenant(), 1);
     static final String KEY = PREFIX + "data/a.parquet";
     private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(32));
     static final SignedCredentials ISSUER = new SignedCredentials(SECRET);
@@ -58,6 +61,7 @@ final class Front implements AutoCloseable {
 
     final ObjectStore store;
     final MeterRegistry meters = new SimpleMeterRegistry();
+    final SwitchedPermit permit = new SwitchedPermit();
     /** The stored key behind each rendered path. */
     final Map<String, String> renderings = new ConcurrentHashMap<>();
 
@@ -78,9 +82,11 @@ final class Front implements AutoCloseable {
         pulse = new Pulse(admission);
         server = S3Server.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Tls.NONE,
                 store,
                 rendered,
                 ISSUER,
+                _ -> permit,
                 RECEIPTS,
                 admission,
                 new Settings(settings),
@@ -90,7 +96,7 @@ final class Front implements AutoCloseable {
     }
 
     static AwsSessionCredentials credentials(TableId table, Access access) {
-        return forSdk(ISSUER.issue(table, access, Instant.now().plus(Duration.ofHours(1))));
+        return forSdk(ISSUER.issue(HOLDER, table, access, Instant.now().plus(Duration.ofHours(1))));
     }
 
     static AwsSessionCredentials forSdk(StorageCredentials issued) {

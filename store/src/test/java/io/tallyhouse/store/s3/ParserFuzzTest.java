@@ -34,7 +34,8 @@ class ParserFuzzTest {
     private static final byte[] TELLING_BYTES = "\r\n :;=,/%&?+<>!0fF-".getBytes(UTF_8);
 
     private final Random random = new Random(2027);
-    private final Authenticator authenticator = new Authenticator(Front.ISSUER, InstantSource.system());
+    private final Authenticator authenticator =
+            new Authenticator(Front.ISSUER, _ -> new SwitchedPermit(), InstantSource.system());
 
     private byte[] damage(byte[] original) {
         int position = random.nextInt(original.length);

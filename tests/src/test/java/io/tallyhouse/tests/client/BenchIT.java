@@ -16,6 +16,7 @@ import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
@@ -106,7 +107,8 @@ class BenchIT {
     }
 
     private static Target target() {
-        return Target.given(CLUSTER.nodes().stream().map(TestNode::url).toList(), CLUSTER.adminToken(), QUIET);
+        return Target.given(
+                CLUSTER.nodes().stream().map(TestNode::url).toList(), Trust.standard(), CLUSTER.adminToken(), QUIET);
     }
 
     private static TimedRun prepare(Target target, int seconds) {

@@ -1,0 +1,75 @@
+package io.tallyhouse.catalog.home;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.model.access.Permits;
+import io.tallyhouse.model.access.SecretId;
+import java.time.InstantSource;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** This node's leases on tenants' keyrings, which all of its ports share. */
+public final class TenantPermits implements Permits {
+    private final Tenants tenants;
+    private final InstantSource clock;
+    private final LongSupplier nanoTime;
+
+    /** A lease lasts as long as one of its permits is kept, so the ports' own caches bound them. */
+    private final Cache<Integer, KeyringLease> leases =
+            Caffeine.newBuilder().weakValues().build();
+
+    public TenantPermits(Tenants tenants, InstantSource clock, LongSupplier nanoTime) {
+        this.tenants = tenants;
+        this.clock = clock;
+        this.nanoTime = nanoTime;
+    }
+
+    private record LeasedPermit(KeyringLease lease, long serial) implements Permit {
+        @Override
+        public void screen() {
+            lease.screen(serial);
+        }
+
+        @Override
+        public boolean isConfirmed() {
+            return lease.isConfirmed(serial);
+        }
+
+        @Override
+        public void confirm() {
+            lease.confirm(serial);
+        }
+    }
+
+    @Override
+    public Permit of(SecretId secret) {
+        return new LeasedPermit(
+                leases.get(
+                        secret.tenant(),
+                        tenant -> new KeyringLease(() -> tenants.keyring(secret.homeShard(), tenant), clock, nanoTime)),
+                secret.serial());
+    }
+
+    /** Makes a change to a tenant's access, which this node then follows at once, even if its outcome is unknown. */
+    public <T> T changing(Tenant tenant, Supplier<T> change) {
+        try {
+            return change.get();
+        } finally {
+            KeyringLease lease = leases.getIfPresent(tenant.id());
+            if (lease != null) {
+                lease.distrust();
+            }
+        }
+    }
+
+    static RequestException revoked() {
+        return Failure.UNAUTHENTICATED.because("the credential has been revoked");
+    }
+
+    static RequestException suspended() {
+        return Failure.FORBIDDEN.because("the tenant is suspended");
+    }
+}

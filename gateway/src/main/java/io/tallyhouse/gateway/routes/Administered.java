@@ -1,0 +1,22 @@
+package io.tallyhouse.gateway.routes;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.tallyhouse.catalog.home.Tenant;
+import io.tallyhouse.catalog.home.Tenants;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.access.TenantRole;
+import java.util.function.BiFunction;
+
+/** Registers a route twice: for a tenant's admin under its own prefix, and for the operator under any tenant's name. */
+record Administered(Routes routes, Tenants tenants) {
+    void add(HttpMethod method, String path, BiFunction<Request, Tenant, Response> handler) {
+        routes.tenant(
+                TenantRole.ADMIN, method, Routes.PREFIX + path, request -> handler.apply(request, request.tenant()));
+        routes.operator(
+                method,
+                TenantRoutes.TENANT + path,
+                request -> handler.apply(request, tenants.named(request.path("tenant"))));
+    }
+}

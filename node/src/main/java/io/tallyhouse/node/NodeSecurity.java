@@ -1,0 +1,81 @@
+package io.tallyhouse.node;
+
+import io.tallyhouse.catalog.home.TenantPermits;
+import io.tallyhouse.catalog.home.Tenants;
+import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.GatewaySettings;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.auth.OperatorTokens;
+import io.tallyhouse.gateway.auth.Tokens;
+import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.transport.PemTls;
+import io.tallyhouse.transport.Tls;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's operator tokens and certificate. It follows their files, so that either can be replaced while it serves. */
+final class NodeSecurity implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
+    private static final long POLL_SECONDS = 1;
+
+    private final NodeConfig config;
+    private final OperatorTokens operatorTokens;
+    private final Optional<PemTls> tls;
+    private final Map<String, String> complaints = new HashMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("secret-files").daemon().factory());
+
+    NodeSecurity(NodeConfig config) throws IOException {
+        this.config = config;
+        this.operatorTokens = new OperatorTokens(config.adminTokens());
+        this.tls = config.loadTls();
+        var _ = timer.scheduleWithFixedDelay(this::reload, POLL_SECONDS, POLL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    Tls tls() {
+        return tls.map(Tls.class::cast).orElse(Tls.NONE);
+    }
+
+    /** What every port that tenants reach checks them with. */
+    Gateway.Security forPorts(Tenants tenants, InstantSource clock) {
+        TenantPermits permits = new TenantPermits(tenants, clock, System::nanoTime);
+        Tokens tokens =
+                new Tokens(config.secret(), config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
+        return new Gateway.Security(config.secret(), new Guard(tokens, operatorTokens), permits, tls());
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private void reload() {
+        reload(
+                "admin tokens",
+                () -> operatorTokens.replace(NodeConfig.read(config.file()).adminTokens()));
+        tls.ifPresent(files -> reload("TLS files", files::reload));
+    }
+
+    private void reload(String what, Callable<Boolean> changed) {
+        try {
+            if (changed.call()) {
+                LOG.info("Now using the new {}", what);
+            }
+            complaints.remove(what);
+        } catch (Exception unusable) {
+            String complaint = unusable.toString();
+            if (!complaint.equals(complaints.put(what, complaint))) {
+                LOG.warn("Keeping the old {}: {}", what, complaint);
+            }
+        }
+    }
+}
