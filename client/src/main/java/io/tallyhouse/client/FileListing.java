@@ -1,6 +1,6 @@
 package io.tallyhouse.client;
 
-import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
@@ -28,6 +29,9 @@ import org.apache.iceberg.expressions.ExpressionParser;
 
 /** The files of one snapshot that may hold rows matching a filter, delete files first, fetched a page at a time. */
 public final class FileListing implements Iterable<ListedFile> {
+    /** Decoding a page takes longer than fetching it. */
+    private static final int PAGES_AT_ONCE = 3;
+
     private final ListingPages pages;
     private final TableId table;
     private final Schema schema;
@@ -54,13 +58,10 @@ public final class FileListing implements Iterable<ListedFile> {
 
     @Override
     public Iterator<ListedFile> iterator() {
-        ContentFiles files = new ContentFiles(table, this::spec);
-        return FluentIterable.from(pages)
-                .transformAndConcat(ListedFilePage::getFilesList)
-                .transform(FilePages::entry)
-                .transform(entry ->
-                        new ListedFile(files.of(entry), spec(entry.getSpecId()), entry.getDataSequenceNumber()))
-                .iterator();
+        return Iterators.concat(Streams.stream(pages)
+                .gather(Gatherers.mapConcurrent(
+                        PAGES_AT_ONCE, page -> decode(page).iterator()))
+                .iterator());
     }
 
     public Stream<ListedFile> stream() {
@@ -89,6 +90,14 @@ public final class FileListing implements Iterable<ListedFile> {
         } catch (ValidationException | DateTimeException unfit) {
             throw Failure.INVALID.because("the filter does not fit the table: " + unfit.getMessage(), unfit);
         }
+    }
+
+    private List<ListedFile> decode(ListedFilePage page) {
+        ContentFiles files = new ContentFiles(table, this::spec);
+        return page.getFilesList().stream()
+                .map(FilePages::entry)
+                .map(entry -> new ListedFile(files.of(entry), spec(entry.getSpecId()), entry.getDataSequenceNumber()))
+                .toList();
     }
 
     private PartitionSpec spec(int specId) {

@@ -4,17 +4,15 @@ import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.ListedFilePage;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A listing's pages. The first is fetched at once, and each later one while the caller reads the one before. */
+/** A listing's pages. The first is fetched at once, and each later one when it is reached. */
 final class ListingPages implements Iterable<ListedFilePage> {
-    private static final int PAGE_FILES = 4096;
+    private static final int PAGE_FILES = 3000;
 
     private final Rest rest;
     private final Route route;
@@ -33,18 +31,14 @@ final class ListingPages implements Iterable<ListedFilePage> {
     @Override
     public Iterator<ListedFilePage> iterator() {
         return new AbstractIterator<>() {
-            private @Nullable CompletableFuture<ListedFilePage> coming = CompletableFuture.completedFuture(first);
+            private @Nullable ListedFilePage page;
 
             @Override
             protected @Nullable ListedFilePage computeNext() {
-                if (coming == null) {
+                if (page != null && page.getNextPageToken().isEmpty()) {
                     return endOfData();
                 }
-                ListedFilePage page = Futures.await(coming);
-                String token = page.getNextPageToken();
-                coming = token.isEmpty()
-                        ? null
-                        : CompletableFuture.supplyAsync(() -> fetch(token), Thread::startVirtualThread);
+                page = page == null ? first : fetch(page.getNextPageToken());
                 return page;
             }
         };

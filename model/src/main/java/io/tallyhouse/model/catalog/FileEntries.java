@@ -6,7 +6,6 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -67,17 +66,13 @@ public final class FileEntries {
         return new ContentFiles(table, layout::spec).data(entry);
     }
 
-    /** Enough of a data file to judge by these columns' statistics, and far cheaper to make than the whole. */
-    public static DataFile withOnlyMetrics(FileEntry entry, Set<Integer> fieldIds) {
-        FileEntry.Builder slim = FileEntry.newBuilder().setRecordCount(entry.getRecordCount());
-        entry.getColumnsList().stream()
-                .filter(column -> fieldIds.contains(column.getFieldId()))
-                .forEach(slim::addColumns);
+    /** Enough of a data file to judge by its statistics, and far cheaper to make than the whole. */
+    public static DataFile withOnlyMetrics(FileEntry entry) {
         return DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(entry.getPath())
                 .withFormat(format(entry))
                 .withFileSizeInBytes(entry.getSizeBytes())
-                .withMetrics(FileMetrics.toIceberg(slim.build()))
+                .withMetrics(FileMetrics.toIceberg(entry))
                 .build();
     }
 

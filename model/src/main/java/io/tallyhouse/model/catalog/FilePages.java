@@ -1,8 +1,8 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
 
 /** Parses the entries of a page of files. */
 public final class FilePages {
@@ -14,13 +14,9 @@ public final class FilePages {
     public static FilePage parse(EncodedFilePage page) {
         return FilePage.newBuilder()
                 .setSnapshotId(page.getSnapshotId())
-                .addAllFiles(entries(page.getFilesList()))
+                .addAllFiles(Lists.transform(page.getFilesList(), FilePages::entry))
                 .setNextPageToken(page.getNextPageToken())
                 .build();
-    }
-
-    public static List<FileEntry> entries(List<ByteString> encoded) {
-        return encoded.stream().map(FilePages::entry).toList();
     }
 
     public static FileEntry entry(ByteString encoded) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.model.catalog.FileEntry;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a snapshot's files a listing wants. */
@@ -13,5 +14,11 @@ interface FileChoice {
         return false;
     }
 
+    /** The columns whose statistics {@link #wants} looks at. */
+    default Set<Integer> fieldIds() {
+        return Set.of();
+    }
+
+    /** @param file an {@link EntrySketch} */
     boolean wants(FileEntry file);
 }

@@ -8,12 +8,13 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,8 @@ final class FileListing {
     private static EncodedFilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
         PageBudget budget = new PageBudget(scan.getLimit());
         EncodedFilePage.Builder page = EncodedFilePage.newBuilder().setSnapshotId(snapshotId);
+        Set<Integer> fieldIds =
+                choices.stream().flatMap(choice -> choice.fieldIds().stream()).collect(Collectors.toSet());
         byte[] wantedPartition = null;
         List<FileChoice> undecided = choices;
         byte[] entryKey = cursor.entryKey();
@@ -78,7 +81,8 @@ final class FileListing {
                         .toList();
             }
             ByteString file = cursor.encodedEntry();
-            if ((cursor.isLive() && undecided.isEmpty()) || isWanted(FilePages.entry(file), snapshotId, undecided)) {
+            if ((cursor.isLive() && undecided.isEmpty())
+                    || isWanted(EntrySketch.of(file, fieldIds), snapshotId, undecided)) {
                 page.addFiles(file);
                 budget.take(file.size());
             } else {

@@ -87,13 +87,18 @@ final class RowFilter implements FileChoice {
         return spec.allRows().eval(Partitions.values(spec.spec(), EntryKeys.partitionValues(partitionPrefix)));
     }
 
+    @Override
+    public Set<Integer> fieldIds() {
+        return fieldIds;
+    }
+
     /** A delete file's bounds do not describe the rows that it deletes, so only its partition can rule it out. */
     @Override
     public boolean wants(FileEntry file) {
         if (file.getKind() != FileKind.DATA) {
             return true;
         }
-        return bounds.eval(FileEntries.withOnlyMetrics(file, fieldIds));
+        return bounds.eval(FileEntries.withOnlyMetrics(file));
     }
 
     private SpecFilter project(int specId) {

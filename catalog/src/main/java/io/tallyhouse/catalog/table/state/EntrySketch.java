@@ -1,0 +1,48 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.FileEntry;
+import java.io.IOException;
+import java.util.Set;
+
+/** Reads only what a listing judges a stored entry by. Most of an entry is other columns' statistics. */
+final class EntrySketch {
+    private EntrySketch() {}
+
+    static FileEntry of(ByteString encoded, Set<Integer> fieldIds) {
+        FileEntry.Builder sketch = FileEntry.newBuilder();
+        CodedInputStream in = encoded.newCodedInput();
+        try {
+            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+                switch (WireFormat.getTagFieldNumber(tag)) {
+                    case FileEntry.KIND_FIELD_NUMBER -> sketch.setKindValue(in.readEnum());
+                    case FileEntry.SPEC_ID_FIELD_NUMBER -> sketch.setSpecId(in.readInt32());
+                    case FileEntry.RECORD_COUNT_FIELD_NUMBER -> sketch.setRecordCount(in.readInt64());
+                    case FileEntry.REMOVED_SNAPSHOT_FIELD_NUMBER -> sketch.setRemovedSnapshot(in.readInt64());
+                    case FileEntry.COLUMNS_FIELD_NUMBER -> readColumn(in, fieldIds, sketch);
+                    default -> in.skipField(tag);
+                }
+            }
+        } catch (IOException damage) {
+            throw new IllegalStateException("a file's entry is damaged", damage);
+        }
+        return sketch.build();
+    }
+
+    /** The field id is written first. A column that was missed would only keep a file in the listing. */
+    private static void readColumn(CodedInputStream in, Set<Integer> fieldIds, FileEntry.Builder sketch)
+            throws IOException {
+        int outer = in.pushLimit(in.readRawVarint32());
+        if (WireFormat.getTagFieldNumber(in.readTag()) == ColumnMetrics.FIELD_ID_FIELD_NUMBER) {
+            int fieldId = in.readInt32();
+            if (fieldIds.contains(fieldId)) {
+                sketch.addColumns(ColumnMetrics.newBuilder().setFieldId(fieldId).mergeFrom(in));
+            }
+        }
+        in.skipRawBytes(in.getBytesUntilLimit());
+        in.popLimit(outer);
+    }
+}
