@@ -130,7 +130,7 @@ final class Node implements AutoCloseable {
             housekeeper.start();
         }
         if (config.self().roles().contains(Role.WORKER)) {
-            own(Maintenance.start(catalog, objects, settings, metrics));
+            own(Maintenance.start(catalog, objects, config.self().roles().contains(Role.CATALOG), settings, metrics));
         }
 
         Gateway.Security security = secrets.forPorts(home.tenants(), clock);

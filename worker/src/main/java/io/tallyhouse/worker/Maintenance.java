@@ -1,5 +1,7 @@
 package io.tallyhouse.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Pace;
 import io.tallyhouse.model.Settings;
@@ -14,6 +16,9 @@ import io.tallyhouse.worker.parquet.Rehearsal;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs collection, sweeps and compaction in the background. Workers share the work through the catalog alone. */
 public final class Maintenance implements AutoCloseable {
@@ -27,7 +32,8 @@ public final class Maintenance implements AutoCloseable {
     private static final int POLLS_PER_COMPACT_ROUND = 4;
 
     private static final int POLLS_PER_SWEEP_ROUND = 8;
-    private static final int POLLS_PER_COLLECT_ROUND = 2;
+    /** A catalog node tells its own worker of its shards' work, so asking only finds other nodes' backlogs. */
+    private static final int POLLS_PER_ROUND_BESIDE_CATALOG = 5;
 
     private final List<ChoreLoop> loops;
     private final ReaderProcesses readers;
@@ -37,8 +43,10 @@ public final class Maintenance implements AutoCloseable {
         this.loops = loops;
     }
 
-    public static Maintenance start(Catalog catalog, ObjectStore store, Settings settings, MeterRegistry metrics) {
-        Duration poll = settings.get(WorkerSettings.POLL);
+    public static Maintenance start(
+            Catalog catalog, ObjectStore store, boolean besideCatalog, Settings settings, MeterRegistry metrics) {
+        Duration poll =
+                settings.get(WorkerSettings.POLL).multipliedBy(besideCatalog ? POLLS_PER_ROUND_BESIDE_CATALOG : 1);
         Duration lease = settings.get(WorkerSettings.LEASE);
         Pace deletes = new Pace(settings.get(WorkerSettings.COLLECTION_RATE));
         Collector collector = new Collector(catalog.upkeep(), store, deletes::await, metrics);
@@ -49,12 +57,7 @@ public final class Maintenance implements AutoCloseable {
         Compactor compactor = new Compactor(catalog, store, readers, InstantSource.system(), settings, metrics);
 
         ChoreLoop.Plan collection = new ChoreLoop.Plan(
-                Chore.COLLECT,
-                collector::collect,
-                TABLES_COLLECTED_AT_ONCE,
-                poll.multipliedBy(POLLS_PER_COLLECT_ROUND),
-                lease,
-                Thread.ofVirtual());
+                Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, poll, lease, Thread.ofVirtual());
         ChoreLoop.Plan sweeps = new ChoreLoop.Plan(
                 Chore.SWEEP,
                 sweeper::sweep,
@@ -70,25 +73,19 @@ public final class Maintenance implements AutoCloseable {
                 poll.multipliedBy(POLLS_PER_COMPACT_ROUND),
                 lease,
                 Thread.ofPlatform().daemon());
-        ChoreLoop crowded = ChoreLoop.start(
-                new ChoreLoop.Plan(
-                        Chore.COMPACT_CROWDED,
-                        compactor::compact,
-                        crowdedThreads,
-                        poll,
-                        lease,
-                        Thread.ofPlatform().daemon()),
-                catalog,
-                metrics);
-        catalog.upkeep().onCrowded(crowded::ask);
-        crowded.runAside(() -> Rehearsal.run(readers));
-        return new Maintenance(
-                List.of(
-                        ChoreLoop.start(collection, catalog, metrics),
-                        ChoreLoop.start(sweeps, catalog, metrics),
-                        ChoreLoop.start(compaction, catalog, metrics),
-                        crowded),
-                readers);
+        ChoreLoop.Plan crowded = new ChoreLoop.Plan(
+                Chore.COMPACT_CROWDED,
+                compactor::compact,
+                crowdedThreads,
+                poll,
+                lease,
+                Thread.ofPlatform().daemon());
+        Map<Chore, ChoreLoop> loops = Stream.of(collection, sweeps, compaction, crowded)
+                .collect(Collectors.toMap(ChoreLoop.Plan::chore, plan -> ChoreLoop.start(plan, catalog, metrics)));
+        catalog.upkeep()
+                .onDue((chore, shard) -> requireNonNull(loops.get(chore)).ask(shard));
+        requireNonNull(loops.get(Chore.COMPACT)).runAside(() -> Rehearsal.run(readers));
+        return new Maintenance(List.copyOf(loops.values()), readers);
     }
 
     /** Abandons the work in hand, which is as safe as a crash. */

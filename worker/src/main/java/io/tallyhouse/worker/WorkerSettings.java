@@ -7,11 +7,13 @@ import java.util.List;
 /** The options of collection and compaction. */
 public final class WorkerSettings {
     public static final Setting<Duration> POLL = Setting.millis(
-            "maintenance.poll-ms", 1000, "How often an idle worker asks each shard for its most urgent work");
+            "maintenance.poll-ms",
+            1000,
+            "How often an idle worker asks each shard for urgent work; a fifth as often on a catalog node, which tells it");
     public static final Setting<Duration> LEASE = Setting.seconds(
             "maintenance.lease-seconds", 60, "How long failed or interrupted work waits before it is offered again");
     public static final Setting<Integer> COLLECTION_RATE =
-            Setting.count("collection.objects-per-second", 8_000, "The most objects that one worker deletes a second");
+            Setting.count("collection.objects-per-second", 9_000, "The most objects that one worker deletes a second");
     public static final Setting<Integer> COMPACTION_THREADS = Setting.count(
             "compaction.threads", 4, "How many crowded tables one worker compacts at once, beside half as many others");
     public static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(

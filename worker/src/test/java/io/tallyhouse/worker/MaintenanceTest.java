@@ -36,7 +36,7 @@ class MaintenanceTest {
         });
         Settings settings = new Settings(Map.of("maintenance.poll-ms", "10", "maintenance.lease-seconds", "7200"));
 
-        try (var _ = Maintenance.start(worker.catalog, worker.store, settings, worker.metrics)) {
+        try (var _ = Maintenance.start(worker.catalog, worker.store, false, settings, worker.metrics)) {
             warehouse.memory.tidy();
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> busy.head().getTotals().getDataFiles() == 1);

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** Hands out the shards' due work. */
@@ -40,6 +40,8 @@ final class ShardUpkeep implements Upkeep {
     private final int stepRows;
     private final Map<Integer, Round> rounds = new ConcurrentHashMap<>();
     private final Map<Turn, Integer> lastTenants = new ConcurrentHashMap<>();
+
+    private volatile ObjIntConsumer<Chore> listener = (_, _) -> {};
 
     ShardUpkeep(ShardClient shards, int stepRows) {
         this.stepRows = stepRows;
@@ -69,14 +71,22 @@ final class ShardUpkeep implements Upkeep {
         return true;
     }
 
+    /** Also tells the listener of the chores that are due. */
     Survey survey(int shard) {
-        return shards.read(query(wholeShard(shard)).setSurvey(Nothing.getDefaultInstance()))
+        Survey survey = shards.read(query(wholeShard(shard)).setSurvey(Nothing.getDefaultInstance()))
                 .getSurvey();
+        for (Survey.Backlog backlog : survey.getBacklogsList()) {
+            if (backlog.getTables() > 0 && backlog.getQueue() != Queue.TIDY) {
+                listener.accept(Chore.valueOf(backlog.getQueue().name()), shard);
+            }
+        }
+        return survey;
     }
 
     @Override
-    public void onCrowded(IntConsumer listener) {
-        shards.onCrowded(listener);
+    public void onDue(ObjIntConsumer<Chore> listener) {
+        this.listener = listener;
+        shards.onCrowded(shard -> listener.accept(Chore.COMPACT_CROWDED, shard));
     }
 
     @Override

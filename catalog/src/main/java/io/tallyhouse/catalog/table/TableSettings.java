@@ -17,7 +17,7 @@ public final class TableSettings {
 
     public static final Setting<Integer> TIDY_RATE = Setting.count(
             "maintenance.rows-per-second",
-            44_000,
+            48_000,
             "The most snapshots that one node expires a second; a file counts as 4");
     public static final Setting<Integer> STEP_ROWS =
             Setting.count("maintenance.step-rows", 64, "How many of those one step takes; commits wait behind a step");

@@ -5,7 +5,7 @@ import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The catalog's side of the chores that need the object store. Every step is safe to repeat, to run late, and to run
@@ -33,8 +33,11 @@ public interface Upkeep {
     /** Tables with the chore due, fairly across tenants. Each is offered again after the lease, unless finished. */
     List<TableId> claim(int shard, Chore chore, int limit, Duration lease);
 
-    /** Tells of a shard as soon as a commit through this node has crowded one of its tables. It must not block. */
-    void onCrowded(IntConsumer listener);
+    /**
+     * Tells of a shard with a chore due: at once if a commit through this node has crowded a table, and otherwise within
+     * a second if this node leads the shard. The listener must not block.
+     */
+    void onDue(ObjIntConsumer<Chore> listener);
 
     List<ObjectVersion> doomed(TableId table, int limit);
 

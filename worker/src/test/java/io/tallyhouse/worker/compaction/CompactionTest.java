@@ -117,7 +117,7 @@ class CompactionTest {
         TestTable few = warehouse.createTable(Map.of());
         TestTable slow = warehouse.createTable(Map.of());
         List<Integer> announced = new ArrayList<>();
-        warehouse.catalog.upkeep().onCrowded(announced::add);
+        warehouse.catalog.upkeep().onDue((_, shard) -> announced.add(shard));
         appendAtOnce(few, 5);
         warehouse.advance(Duration.ofHours(1));
         appendAtOnce(slow, 60);

@@ -42,17 +42,35 @@ final class ColumnSums {
                 columns.put(metrics.getFieldId(), column);
             }
             count(column, metrics, 1);
-            if (metrics.hasLower()
-                    && (!column.hasLower()
-                            || Bounds.compare(column.getOrder(), metrics.getLower(), column.getLower()) < 0)) {
-                column.setLower(metrics.getLower());
-            }
-            if (metrics.hasUpper()
-                    && (!column.hasUpper()
-                            || Bounds.compare(column.getOrder(), metrics.getUpper(), column.getUpper()) > 0)) {
-                column.setUpper(metrics.getUpper());
+            widen(column, metrics);
+        }
+    }
+
+    /** For a file that has been counted already. */
+    void widen(List<ColumnMetrics> file) {
+        for (ColumnMetrics metrics : file) {
+            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
+            if (column != null && column.getOrder() == metrics.getOrder()) {
+                widen(column, metrics);
             }
         }
+    }
+
+    private static void widen(ColumnStatistics.Builder column, ColumnMetrics metrics) {
+        if (metrics.hasLower()
+                && (!column.hasLower()
+                        || Bounds.compare(column.getOrder(), metrics.getLower(), column.getLower()) < 0)) {
+            column.setLower(metrics.getLower());
+        }
+        if (metrics.hasUpper()
+                && (!column.hasUpper()
+                        || Bounds.compare(column.getOrder(), metrics.getUpper(), column.getUpper()) > 0)) {
+            column.setUpper(metrics.getUpper());
+        }
+    }
+
+    void clearBounds() {
+        columns.values().forEach(column -> column.clearLower().clearUpper());
     }
 
     void subtract(FileEntry file) {

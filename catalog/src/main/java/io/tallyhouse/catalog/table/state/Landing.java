@@ -183,6 +183,7 @@ final class Landing {
                 .setMetadataVersion(head.getMetadataVersion() + 1);
         noteEffects(row.getSnapshot());
         Schemas.use(table, row.getSnapshot());
+        Narrowing.afterSnapshot(table, row.getSnapshot());
         if (!draft.getWriterId().isEmpty()) {
             StreamingWriters.mark(table, draft.getWriterId(), row.getSnapshot());
         }

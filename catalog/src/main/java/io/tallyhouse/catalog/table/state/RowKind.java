@@ -49,7 +49,9 @@ enum RowKind {
     STAGE_PART(21),
     /** Schema id. */
     SCHEMA_USE(22),
-    COLUMN_NAMES(23);
+    COLUMN_NAMES(23),
+    /** The statistics from before a {@link Narrowing} that is under way. */
+    WIDE_STATISTICS(24);
 
     private final byte marker;
 

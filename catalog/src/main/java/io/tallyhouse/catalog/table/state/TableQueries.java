@@ -74,7 +74,7 @@ final class TableQueries {
             case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(History.at(table, query.getSnapshotAtWallMs()));
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setFiles(ChangeListing.changes(table, query.getChanges()));
-            case STATISTICS -> reply.setHead(table.row.getHead()).addAllColumns(ColumnSums.stored(table));
+            case STATISTICS -> reply.setHead(table.row.getHead()).addAllColumns(Narrowing.shown(table));
             case LATEST_RENDERING -> {
                 Rendering wanted = query.getLatestRendering();
                 Rendering found = Renderings.latest(table, wanted.getName(), wanted.getSnapshotId());

@@ -36,6 +36,9 @@ final class Tidying {
         }
         Garbage.judge(table, budget);
         Expiry.purge(table, budget);
+        if (!table.isDropped()) {
+            Narrowing.step(table, budget);
+        }
         Sweeps.planLastSweep(table);
     }
 }
