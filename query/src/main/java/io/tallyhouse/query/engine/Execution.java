@@ -1,0 +1,142 @@
+package io.tallyhouse.query.engine;
+
+import com.google.common.base.Throwables;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.statement.Plan;
+import io.tallyhouse.query.engine.statement.Session;
+import io.tallyhouse.query.engine.statement.Sources;
+import io.tallyhouse.query.engine.statement.Statements;
+import io.tallyhouse.query.engine.write.Changes;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a statement: it picks up from the checkpoint, and starts over if its write loses a conflict. */
+final class Execution {
+    interface Work {
+        Outcome run(Sandbox sandbox, Scans scans);
+    }
+
+    private static final int MAX_ROUNDS = 5;
+    private static final int MAX_PROPOSALS = 10;
+    private static final Duration FIRST_RENEWAL = Duration.ofSeconds(5);
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(30);
+
+    private final Tenant tenant;
+    private final Statement statement;
+    private final Attempt attempt;
+    private Checkpoint saved;
+
+    /** Why the last change that was sent is certainly not applied, if it is not. */
+    private @Nullable RequestException conflict;
+
+    Execution(Tenant tenant, Statement statement, Attempt attempt) {
+        this.tenant = tenant;
+        this.statement = statement;
+        this.attempt = attempt;
+        this.saved = Checkpoints.parse(attempt.checkpoint());
+    }
+
+    Outcome run(Function<Work, Outcome> sandboxes) {
+        for (int round = 1; ; round++) {
+            conflict = null;
+            try {
+                return sandboxes.apply(this::round);
+            } catch (RequestException failure) {
+                if (!failure.equals(conflict) || round == MAX_ROUNDS) {
+                    throw failure;
+                }
+            }
+            Map<String, Source> stale = saved.getSourcesMap();
+            save(Map.of());
+            Sources.releaseQuietly(tenant, stale);
+        }
+    }
+
+    private Outcome round(Sandbox sandbox, Scans scans) {
+        if (saved.hasChange()) {
+            send(saved.getChange());
+            return count(saved.getChange(), sandbox, scans);
+        }
+        try (Sources sources = new Sources(tenant, saved.getSourcesMap(), this::save);
+                Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
+            Session session = new Session(statement, tenant, sandbox, scans, sources);
+            return switch (Statements.plan(session)) {
+                case Plan.Query query ->
+                    new Outcome(
+                            true, sandbox.export(query.sql(), attempt.results()), scans.filesRead(), scans.bytesRead());
+                case Plan.Write _ when statement.describeOnly() -> new Outcome(false, 0, 0, 0);
+                case Plan.Write write -> count(land(write), sandbox, scans);
+            };
+        } catch (RequestException failure) {
+            String message = scans.withLocations(failure.getMessage());
+            throw message.equals(failure.getMessage())
+                    ? failure
+                    : failure.failure().because(message, failure);
+        }
+    }
+
+    /** Some conflicts need only another request, as when a column was added meanwhile. */
+    private Change land(Plan.Write write) {
+        Change last = null;
+        for (int proposal = 1; ; proposal++) {
+            Change change;
+            try {
+                change = write.proposals().get();
+            } catch (RequestException refused) {
+                conflict = refused.failure() == Failure.CONFLICT ? refused : null;
+                throw refused;
+            }
+            if (conflict != null && (change.equals(last) || proposal > MAX_PROPOSALS)) {
+                throw conflict;
+            }
+            if (change.getMethod().isEmpty()) {
+                return change;
+            }
+            last = change;
+            Checkpoint next = Checkpoints.of(saved.getSourcesMap())
+                    .setChange(Changes.seal(tenant, change))
+                    .build();
+            attempt.saveBeforeCommit(next.toByteString());
+            saved = next;
+            try {
+                send(next.getChange());
+                return change;
+            } catch (RequestException refused) {
+                if (!refused.equals(conflict)) {
+                    throw refused;
+                }
+            }
+        }
+    }
+
+    private void send(Change change) {
+        try {
+            Changes.send(tenant, change);
+        } catch (RequestException refused) {
+            conflict = refused.failure() == Failure.CONFLICT ? refused : null;
+            throw refused;
+        }
+    }
+
+    /** The change has been made, so no failure here may pass for the statement's own. */
+    private Outcome count(Change made, Sandbox sandbox, Scans scans) {
+        try {
+            sandbox.export("SELECT %d::BIGINT AS count".formatted(made.getRows()), attempt.results());
+        } catch (RuntimeException failure) {
+            throw Failure.UNKNOWN.because("cannot give the result: " + Throwables.getRootCause(failure), failure);
+        }
+        return new Outcome(false, made.getRows(), scans.filesRead(), scans.bytesRead());
+    }
+
+    private void save(Map<String, Source> sources) {
+        Checkpoint next = Checkpoints.of(sources).build();
+        attempt.save(next.toByteString());
+        saved = next;
+    }
+}

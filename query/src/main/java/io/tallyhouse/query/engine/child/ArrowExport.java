@@ -1,0 +1,97 @@
+package io.tallyhouse.query.engine.child;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.apache.arrow.c.ArrowArray;
+import org.apache.arrow.c.ArrowSchema;
+import org.apache.arrow.c.CDataDictionaryProvider;
+import org.apache.arrow.c.Data;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+
+/** Turns a result into an Arrow IPC stream, a piece at a time. */
+final class ArrowExport implements AutoCloseable {
+    private static final BufferAllocator ALLOCATOR = new RootAllocator();
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Result result;
+    private final MemorySegment options;
+    private final CDataDictionaryProvider dictionaries = new CDataDictionaryProvider();
+    private final ByteString.Output piece = ByteString.newOutput();
+    private final VectorSchemaRoot root;
+    private final ArrowStreamWriter writer;
+    private long rows;
+
+    ArrowExport(Result result) {
+        this.result = result;
+        this.options = result.arrowOptions();
+        List<Result.Column> columns = result.columns();
+        try (Arena arena = Arena.ofConfined();
+                ArrowSchema schema = ArrowSchema.allocateNew(ALLOCATOR)) {
+            MemorySegment types = arena.allocate(ADDRESS, columns.size());
+            MemorySegment names = arena.allocate(ADDRESS, columns.size());
+            for (int column = 0; column < columns.size(); column++) {
+                types.setAtIndex(ADDRESS, column, columns.get(column).type());
+                names.setAtIndex(
+                        ADDRESS, column, arena.allocateFrom(columns.get(column).name()));
+            }
+            check(CApi.TO_ARROW_SCHEMA.pointer(
+                    options, types, names, (long) columns.size(), MemorySegment.ofAddress(schema.memoryAddress())));
+            this.root = VectorSchemaRoot.create(Data.importSchema(ALLOCATOR, schema, dictionaries), ALLOCATOR);
+        } finally {
+            columns.forEach(column -> CApi.DESTROY_LOGICAL_TYPE.destroy(column.type()));
+        }
+        this.writer = new ArrowStreamWriter(root, dictionaries, piece);
+    }
+
+    Reply next() throws IOException {
+        boolean more = true;
+        while (more && piece.size() < PIECE_BYTES) {
+            more = result.nextChunk(this::write);
+        }
+        if (!more) {
+            writer.end();
+        }
+        Reply reply = Reply.newBuilder()
+                .setValue(piece.toByteString())
+                .setRows(rows)
+                .setIsLast(!more)
+                .build();
+        piece.reset();
+        return reply;
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+        root.close();
+        dictionaries.close();
+        CApi.DESTROY_ARROW_OPTIONS.destroy(options);
+        result.close();
+    }
+
+    private void write(MemorySegment chunk) {
+        try (ArrowArray array = ArrowArray.allocateNew(ALLOCATOR)) {
+            check(CApi.DATA_CHUNK_TO_ARROW.pointer(options, chunk, MemorySegment.ofAddress(array.memoryAddress())));
+            Data.importIntoVectorSchemaRoot(ALLOCATOR, array, root, dictionaries);
+            writer.writeBatch();
+            rows += root.getRowCount();
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    private static void check(MemorySegment error) {
+        if (!CApi.isNull(error)) {
+            throw new DuckException(CApi.text(CApi.ERROR_DATA_MESSAGE.pointer(error)));
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.tallyhouse.query.engine.child;
+
+/** DuckDB refused or failed a statement. The message is its own. */
+final class DuckException extends RuntimeException {
+    DuckException(String message) {
+        super(message, null, false, false);
+    }
+
+    static String describe(Throwable problem) {
+        return problem instanceof DuckException ? String.valueOf(problem.getMessage()) : problem.toString();
+    }
+}

@@ -1,0 +1,75 @@
+package io.tallyhouse.query.engine.child;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** A query's result. One thread uses it at a time, but not always the same one. */
+final class Result implements AutoCloseable {
+    /** Its type is the taker's to destroy. */
+    record Column(String name, MemorySegment type) {}
+
+    private final MemorySegment struct = Arena.ofAuto().allocate(CApi.RESULT);
+
+    Result(Consumer<MemorySegment> execution) {
+        execution.accept(struct);
+        try {
+            check();
+        } catch (DuckException failed) {
+            close();
+            throw failed;
+        }
+    }
+
+    List<Column> columns() {
+        return LongStream.range(0, CApi.COLUMN_COUNT.number(struct))
+                .mapToObj(column -> new Column(
+                        CApi.text(CApi.COLUMN_NAME.pointer(struct, column)),
+                        CApi.COLUMN_LOGICAL_TYPE.pointer(struct, column)))
+                .toList();
+    }
+
+    MemorySegment arrowOptions() {
+        return CApi.RESULT_GET_ARROW_OPTIONS.pointer(struct);
+    }
+
+    /** Empty for NULL or no rows. */
+    String firstValue() {
+        MemorySegment value = CApi.VALUE_VARCHAR.pointer(struct, 0L, 0L);
+        try {
+            return CApi.isNull(value) ? "" : CApi.text(value);
+        } finally {
+            CApi.FREE.call(value);
+        }
+    }
+
+    /** Lends the next chunk, or returns false at the end. */
+    boolean nextChunk(Consumer<MemorySegment> reader) {
+        MemorySegment chunk = CApi.FETCH_CHUNK.pointer(struct);
+        if (CApi.isNull(chunk)) {
+            // A failure midway looks like the end.
+            check();
+            return false;
+        }
+        try {
+            reader.accept(chunk);
+            return true;
+        } finally {
+            CApi.DESTROY_DATA_CHUNK.destroy(chunk);
+        }
+    }
+
+    @Override
+    public void close() {
+        CApi.DESTROY_RESULT.call(struct);
+    }
+
+    private void check() {
+        MemorySegment error = CApi.RESULT_ERROR.pointer(struct);
+        if (!CApi.isNull(error)) {
+            throw new DuckException(CApi.text(error));
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package io.tallyhouse.query.engine.sandbox;
+
+/**
+ * What one child may use.
+ *
+ * @param memoryBytes for DuckDB's own accounts, beyond which it spills or fails
+ * @param confined whether the kernel guards it too, and not only DuckDB
+ */
+public record Limits(long memoryBytes, int threads, long diskBytes, boolean confined) {
+    static final long HEAP_BYTES = 256 << 20;
+
+    /** DuckDB does not count all that it allocates. Past this, the process is ended. */
+    long residentBytes() {
+        return memoryBytes + memoryBytes / 2 + 2 * HEAP_BYTES;
+    }
+}

@@ -1,0 +1,45 @@
+package io.tallyhouse.query.engine.sandbox;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.util.List;
+
+/** DuckDB's own guards, and what its errors mean for the statement. */
+final class Lockdown {
+    private static final int MAX_MESSAGE_CHARS = 2_000;
+
+    private Lockdown() {}
+
+    static List<String> script(Limits limits) {
+        return List.of(
+                "SET autoinstall_known_extensions = false",
+                "SET autoload_known_extensions = false",
+                "SET GLOBAL TimeZone = 'UTC'",
+                "SET threads = " + limits.threads(),
+                "SET memory_limit = '%d bytes'".formatted(limits.memoryBytes()),
+                "SET temp_directory = '%s/spill'".formatted(Sandbox.SCRATCH),
+                "SET max_temp_directory_size = '%d bytes'".formatted(limits.diskBytes()),
+                "SET GLOBAL parquet_metadata_cache = true",
+                // It would read a column as a geometry because of a note in the footer.
+                "SET GLOBAL enable_geoparquet_conversion = false",
+                "SET allowed_directories = ['%s/', '%s/']".formatted(Sandbox.INPUTS, Sandbox.SCRATCH),
+                "SET enable_external_access = false",
+                "SET allowed_configs = ['disabled_optimizers', 'enable_progress_bar', 'enable_progress_bar_print']",
+                "SET lock_configuration = true");
+    }
+
+    /** Any kind but {@code INVALID} leaves the process unfit for another statement. */
+    static RequestException failure(String error) {
+        // The excerpt would show our rewriting of the statement, and the advice is about settings that are locked.
+        String message = error.substring(0, Math.min(error.length(), MAX_MESSAGE_CHARS))
+                .replaceFirst("(?s)\n+(LINE \\d+:|Possible solutions:|Stack Trace:|This limit was set).*", "");
+        if (message.contains("No space left on device") && message.startsWith("IO Error")) {
+            return Failure.UNAVAILABLE.because("the worker's disk is full");
+        }
+        if (message.contains("Out of Memory Error")) {
+            return Failure.TOO_LARGE.because("the statement outgrew sql.memory-bytes or sql.disk-bytes: " + message);
+        }
+        boolean isBroken = message.startsWith("INTERNAL Error") || message.startsWith("FATAL Error");
+        return (isBroken ? Failure.UNSUPPORTED : Failure.INVALID).because(message);
+    }
+}

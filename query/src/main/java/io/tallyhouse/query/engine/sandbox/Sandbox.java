@@ -1,0 +1,187 @@
+package io.tallyhouse.query.engine.sandbox;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.child.Order;
+import io.tallyhouse.query.engine.child.Reply;
+import io.tallyhouse.query.engine.child.Report;
+import io.tallyhouse.query.engine.child.Script;
+import io.tallyhouse.query.engine.child.Stream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+
+/** One child process with its directory. It runs one statement at a time, and only ever for one tenant. */
+public final class Sandbox {
+    /** Relative to the child's directory, as its SQL names them. It can only read the first. */
+    public static final String INPUTS = "inputs";
+
+    public static final String OUTPUTS = "scratch/outputs";
+
+    static final String SCRATCH = "scratch";
+    static final String LIBRARY = "libduckdb.so";
+
+    private final Process process;
+    private final Path home;
+    private final Limits limits;
+    private final Channel channel;
+    private final CompletableFuture<Reply> lockedDown;
+    private CompletableFuture<Reply> ready;
+    private volatile Consumer<Report> scans = _ -> {};
+    private volatile Instant forgetBy = Instant.MAX;
+
+    Sandbox(Process process, Path home, Limits limits) {
+        this.process = process;
+        this.home = home;
+        this.limits = limits;
+        this.channel = new Channel(process, report -> scans.accept(report));
+        this.lockedDown = channel.ask(Order.newBuilder().setRun(script(Lockdown.script(limits))));
+        // Its code is then loaded before a tenant waits for it.
+        var _ = channel.ask(Order.newBuilder().setOpen("SELECT 1, 'a', now(), json_serialize_sql('SELECT 1')"));
+        var _ = channel.ask(Order.newBuilder().setFetch(true));
+        this.ready = channel.ask(Order.newBuilder().setReset(true));
+    }
+
+    public Path resolve(String relative) {
+        return home.resolve(relative);
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    /** Returns the first value of the last statement's result, or empty for NULL. */
+    public String run(String... script) {
+        return call(Order.newBuilder().setRun(script(List.of(script))))
+                .getValue()
+                .toStringUtf8();
+    }
+
+    /** Outside the statement's transaction, and at any time. */
+    public String runAside(String sql) {
+        return call(Order.newBuilder().setRunAside(script(List.of(sql))))
+                .getValue()
+                .toStringUtf8();
+    }
+
+    public void declare(Stream stream) {
+        call(Order.newBuilder().setDeclare(stream));
+    }
+
+    /** Writes a query's result as an Arrow stream, and returns its number of rows. */
+    public long export(String sql, OutputStream results) {
+        call(Order.newBuilder().setOpen(sql));
+        while (true) {
+            Reply piece = call(Order.newBuilder().setFetch(true));
+            write(piece.getValue(), results);
+            if (piece.getIsLast()) {
+                return piece.getRows();
+            }
+        }
+    }
+
+    /** The listener gets the child's requests for batches, and must not block. */
+    public void onScan(Consumer<Report> listener) {
+        scans = listener;
+    }
+
+    public void answer(long id, String batchSql) {
+        channel.send(Order.newBuilder().setId(id).setBatch(batchSql).build());
+    }
+
+    /** Negative if DuckDB cannot tell. */
+    public void askProgress(DoubleConsumer listener) {
+        var _ = channel.ask(Order.newBuilder().setProgress(true))
+                .thenAccept(reply -> listener.accept(reply.getFraction()));
+    }
+
+    /** Its memory may hold rows that must be gone by then, so it is not kept idle any longer. */
+    public void forgetBy(Instant time) {
+        forgetBy = Comparators.min(forgetBy, time);
+    }
+
+    /** Ends the process if it has taken more than it may. */
+    public void enforceLimits() {
+        if (Usage.residentBytes(process) > limits.residentBytes()) {
+            kill(Failure.TOO_LARGE.because("the statement needs more memory than sql.memory-bytes allows"));
+        } else if (Usage.diskBytes(resolve(SCRATCH)) > limits.diskBytes()) {
+            kill(Failure.TOO_LARGE.because("the statement needs more disk than sql.disk-bytes allows"));
+        }
+    }
+
+    /** Whatever waits for the child fails with this reason. */
+    public void kill(RequestException reason) {
+        channel.kill(reason);
+    }
+
+    boolean isUsableAt(Instant now) {
+        return channel.isOpen() && now.isBefore(forgetBy);
+    }
+
+    /** Fails unless the guards are up and the last statement has been undone. */
+    void awaitReady() {
+        await(lockedDown);
+        await(ready);
+    }
+
+    void reset() {
+        scans = _ -> {};
+        Usage.delete(resolve(OUTPUTS));
+        ready = channel.ask(Order.newBuilder().setReset(true));
+    }
+
+    void discard() {
+        kill(Failure.UNAVAILABLE.because("the worker has ended the statement's process"));
+        process.onExit().join();
+        process.destroy();
+        Usage.delete(home);
+    }
+
+    private Reply call(Order.Builder order) {
+        return await(channel.ask(order));
+    }
+
+    private Reply await(CompletableFuture<Reply> pending) {
+        Reply reply;
+        try {
+            reply = pending.get();
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+            RequestException reason = Failure.UNAVAILABLE.because("the statement was stopped");
+            kill(reason);
+            throw reason;
+        } catch (ExecutionException ended) {
+            throw (RequestException) Objects.requireNonNull(ended.getCause());
+        }
+        if (reply.hasError()) {
+            RequestException failure = Lockdown.failure(reply.getError());
+            if (failure.failure() != Failure.INVALID) {
+                kill(failure);
+            }
+            throw failure;
+        }
+        return reply;
+    }
+
+    private static Script script(List<String> sql) {
+        return Script.newBuilder().addAllSql(sql).build();
+    }
+
+    private static void write(ByteString piece, OutputStream results) {
+        try {
+            piece.writeTo(results);
+        } catch (IOException problem) {
+            throw new UncheckedIOException("cannot keep the result", problem);
+        }
+    }
+}

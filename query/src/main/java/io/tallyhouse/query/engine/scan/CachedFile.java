@@ -1,0 +1,30 @@
+package io.tallyhouse.query.engine.scan;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** A place in the cache, which whoever first holds it fills. */
+final class CachedFile {
+    final UUID id;
+    final Path path;
+    final long chargedBytes;
+    final Lock filling = new ReentrantLock();
+
+    volatile boolean isFilled;
+    volatile @Nullable StoredColumn layout;
+
+    // The cache's lock guards these.
+    int holders;
+    boolean isPopular;
+    Instant keptUntil = Instant.MIN;
+
+    CachedFile(UUID id, Path path, long chargedBytes) {
+        this.id = id;
+        this.path = path;
+        this.chargedBytes = chargedBytes;
+    }
+}

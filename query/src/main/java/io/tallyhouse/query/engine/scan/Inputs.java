@@ -1,0 +1,170 @@
+package io.tallyhouse.query.engine.scan;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The files that one statement's child can see: links to those that it holds in the cache, and no others. */
+final class Inputs implements AutoCloseable {
+    private static final int FILES_AT_ONCE = 8;
+    private static final int FOOTERS_AT_ONCE = 256;
+    private static final Pattern INPUT = Pattern.compile(Sandbox.INPUTS + "/[-0-9a-f]{36}");
+
+    private record Link(String location, int holds) {}
+
+    /** Files of one table that are held together. */
+    final class Hold {
+        private final PinnedTable table;
+        private final List<TableFile> files;
+        private final List<CachedFile> cached;
+        private final boolean inPassing;
+        private final List<TableFile> linked = new ArrayList<>();
+
+        private Hold(PinnedTable table, List<TableFile> files, List<CachedFile> cached, boolean inPassing) {
+            this.table = table;
+            this.files = files;
+            this.cached = cached;
+            this.inPassing = inPassing;
+        }
+
+        /** Brings the files in, and returns their layouts. */
+        Map<UUID, StoredColumn> fetch() {
+            List<Integer> absent = IntStream.range(0, files.size())
+                    .filter(index -> !cached.get(index).isFilled)
+                    .boxed()
+                    .toList();
+            Parallel.map(absent, FILES_AT_ONCE, index -> {
+                cache.downloads().fill(cached.get(index), files.get(index), table.storage());
+                return index;
+            });
+            Map<UUID, StoredColumn> layouts = new HashMap<>();
+            List<Integer> unread = new ArrayList<>();
+            for (int index = 0; index < files.size(); index++) {
+                link(this, files.get(index), cached.get(index));
+                if (cached.get(index).layout == null) {
+                    unread.add(index);
+                }
+            }
+            Lists.partition(unread, FOOTERS_AT_ONCE).forEach(this::readFooters);
+            cached.forEach(file -> layouts.put(file.id, Objects.requireNonNull(file.layout)));
+            return layouts;
+        }
+
+        private void readFooters(List<Integer> indexes) {
+            Map<String, StoredColumn> read =
+                    StoredColumn.of(indexes.stream().map(files::get).toList(), sandbox);
+            indexes.forEach(index ->
+                    cached.get(index).layout = read.get(files.get(index).input()));
+        }
+
+        private long sizeBytes() {
+            return files.stream().mapToLong(TableFile::sizeBytes).sum();
+        }
+    }
+
+    private final FileCache cache;
+    private final Sandbox sandbox;
+    private final Set<Hold> holds = new HashSet<>();
+    private final Map<String, Link> links = new HashMap<>();
+    private long passingBytes;
+    private long filesRead;
+    private long bytesRead;
+
+    Inputs(FileCache cache, Sandbox sandbox) {
+        this.cache = cache;
+        this.sandbox = sandbox;
+    }
+
+    /** For the rest of the statement, if the cache has room. */
+    synchronized Optional<Hold> tryHold(PinnedTable table, List<TableFile> files) {
+        return cache.tryHold(files).map(cached -> add(new Hold(table, files, cached, false)));
+    }
+
+    /** For one batch of a stream. What the cache has no room for counts as the statement's own disk. */
+    synchronized Hold holdInPassing(PinnedTable table, List<TableFile> files) {
+        Hold hold = add(new Hold(table, files, cache.hold(files), true));
+        passingBytes += hold.sizeBytes();
+        if (passingBytes > sandbox.limits().diskBytes()) {
+            throw Failure.TOO_LARGE.because("the files that are read at once take more than sql.disk-bytes");
+        }
+        return hold;
+    }
+
+    synchronized void release(Hold hold) {
+        if (!holds.remove(hold)) {
+            return;
+        }
+        passingBytes -= hold.inPassing ? hold.sizeBytes() : 0;
+        try {
+            for (TableFile file : hold.linked) {
+                if (links.computeIfPresent(
+                                file.input(),
+                                (_, link) -> link.holds == 1 ? null : new Link(link.location, link.holds - 1))
+                        == null) {
+                    Files.deleteIfExists(sandbox.resolve(file.input()));
+                }
+            }
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        } finally {
+            cache.release(hold.cached, cache.forgetBy(hold.table), hold.inPassing);
+        }
+    }
+
+    /** DuckDB names a file that it cannot read by the link. */
+    synchronized String withLocations(String message) {
+        return INPUT.matcher(message)
+                .replaceAll(input -> Matcher.quoteReplacement(
+                        links.getOrDefault(input.group(), new Link(input.group(), 0)).location));
+    }
+
+    synchronized long filesRead() {
+        return filesRead;
+    }
+
+    synchronized long bytesRead() {
+        return bytesRead;
+    }
+
+    @Override
+    public synchronized void close() {
+        List.copyOf(holds).forEach(this::release);
+    }
+
+    private Hold add(Hold hold) {
+        holds.add(hold);
+        filesRead += hold.files.size();
+        bytesRead += hold.sizeBytes();
+        sandbox.forgetBy(cache.forgetBy(hold.table));
+        return hold;
+    }
+
+    private synchronized void link(Hold hold, TableFile file, CachedFile cached) {
+        try {
+            if (!links.containsKey(file.input())) {
+                Files.createLink(sandbox.resolve(file.input()), cached.path);
+            }
+        } catch (IOException problem) {
+            // Someone may have cleared the cache's directory.
+            cached.isFilled = false;
+            throw Failure.UNAVAILABLE.because("the worker cannot use its cache: " + problem, problem);
+        }
+        links.merge(file.input(), new Link(file.location(), 1), (link, _) -> new Link(link.location, link.holds + 1));
+        hold.linked.add(file);
+    }
+}

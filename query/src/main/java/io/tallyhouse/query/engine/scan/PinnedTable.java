@@ -1,0 +1,140 @@
+package io.tallyhouse.query.engine.scan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.FileListing;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Route;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.JsonUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One snapshot of a table, and the schema to read it with. The pin belongs to the query, not to one attempt at it. */
+public final class PinnedTable {
+    private static final Logger LOG = LoggerFactory.getLogger(PinnedTable.class);
+
+    /** Escaped, it must fit a URL. */
+    private static final int MAX_FILTER_CHARS = 16 << 10;
+
+    private final Tenant tenant;
+    private final TableIdentifier name;
+    private final JsonNode reply;
+    private final Schema schema;
+    private final Storage storage;
+
+    private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply) {
+        this.tenant = tenant;
+        this.name = name;
+        this.reply = reply;
+        this.schema = SchemaParser.fromJson(reply.required("schema"));
+        this.storage = new Storage(
+                tenant.rest().nodes(),
+                new Renewing<>(
+                        StorageKeys.parse(reply), () -> StorageKeys.parse(extend()), StorageKeys::remainingLife));
+    }
+
+    /** @param terms fields of the request, which choose the snapshot or reserve it */
+    public static PinnedTable take(Tenant tenant, TableIdentifier name, Map<String, ?> terms) {
+        return ask(tenant, name, tenant.route(name).to("pins"), terms);
+    }
+
+    public static PinnedTable resume(Tenant tenant, TableIdentifier name, String pinId) {
+        return ask(tenant, name, route(tenant, pinId).to("renew"), Map.of());
+    }
+
+    /** Never fails: a pin that cannot be released ends with its lease. */
+    public static void releaseQuietly(Tenant tenant, String pinId) {
+        try {
+            release(tenant, pinId);
+        } catch (RequestException failed) {
+            LOG.warn("Pin {} was not released, and ends with its lease: {}", pinId, failed.getMessage());
+        }
+    }
+
+    public static void release(Tenant tenant, String pinId) {
+        tenant.rest().send("DELETE", route(tenant, pinId), null, Resend.FREELY);
+    }
+
+    public TableIdentifier name() {
+        return name;
+    }
+
+    public String pinId() {
+        return reply.required("pin-id").asText();
+    }
+
+    public UUID uuid() {
+        return UUID.fromString(reply.required("table-uuid").asText());
+    }
+
+    public long snapshotId() {
+        return reply.required("snapshot-id").asLong();
+    }
+
+    public String location() {
+        return reply.required("location").asText();
+    }
+
+    public Duration longestLease() {
+        return Duration.ofSeconds(reply.required("max-lease-seconds").asLong());
+    }
+
+    public Schema schema() {
+        return schema;
+    }
+
+    public PartitionSpec spec() {
+        return PartitionSpecParser.fromJson(schema, reply.required("partition-spec"));
+    }
+
+    public Map<String, String> properties() {
+        return JsonUtil.getStringMap("properties", reply);
+    }
+
+    /** It only reads. */
+    public Storage storage() {
+        return storage;
+    }
+
+    /** Renews the pin for as long as any may last, since a rerun may wait for a worker with nobody to renew it. */
+    public JsonNode extend() {
+        Map<String, Long> lease = Map.of("lease-seconds", longestLease().toSeconds());
+        return tenant.rest().send("POST", route(tenant, pinId()).to("renew"), lease, Resend.FREELY);
+    }
+
+    public FileListing files(Expression filter) {
+        Route files = route(tenant, pinId()).to("files");
+        String json = ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
+        if (filter.op() != Expression.Operation.TRUE && json.length() <= MAX_FILTER_CHARS) {
+            files = files.with("filter", json).with("filter-schema-id", schema.schemaId());
+        }
+        return new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+    }
+
+    private static PinnedTable ask(Tenant tenant, TableIdentifier name, Route route, Map<String, ?> terms) {
+        Map<String, Object> body = new HashMap<>(terms);
+        body.put("with-layout", true);
+        return new PinnedTable(tenant, name, tenant.rest().send("POST", route, body, Resend.FREELY));
+    }
+
+    private static Route route(Tenant tenant, String pinId) {
+        return tenant.prefix().to("pins", pinId);
+    }
+}

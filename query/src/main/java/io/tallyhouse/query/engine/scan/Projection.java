@@ -1,0 +1,139 @@
+package io.tallyhouse.query.engine.scan;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expressions that read files of one layout in a table's schema. Fields are matched by id at every depth, which
+ * DuckDB does only at the top: it reads a renamed nested field as NULL.
+ *
+ * @param constants by field id, what the files' partition says of columns that they lack
+ */
+record Projection(StoredColumn root, Map<Integer, String> constants) {
+    private static final String INTEGERS = "U?(TINYINT|SMALLINT|INTEGER|BIGINT)";
+
+    /** The file's columns go by position, since their names may be anything. */
+    String columnNames() {
+        return Sql.list(IntStream.range(0, root.children().size()).boxed().toList(), Projection::columnName);
+    }
+
+    /**
+     * A field at the top or inside structs.
+     *
+     * @param type null to take it as it is stored, for a field that the table has dropped
+     */
+    String field(int id, @Nullable Type type) {
+        return find(root, Projection::columnName, id, type).orElseGet(() -> missing(id, type));
+    }
+
+    boolean has(int id) {
+        return find(root, Projection::columnName, id, null).isPresent();
+    }
+
+    private Optional<String> find(StoredColumn struct, IntFunction<String> access, int id, @Nullable Type type) {
+        for (int position = 0; position < struct.children().size(); position++) {
+            StoredColumn child = struct.children().get(position);
+            if (Objects.equals(child.id(), id)) {
+                return Optional.of(
+                        type == null ? access.apply(position) : convert(access.apply(position), child, type, 0));
+            }
+            if (child.type().equals(StoredColumn.STRUCT)) {
+                String value = access.apply(position);
+                Optional<String> nested = find(child, inner -> member(value, inner), id, type);
+                if (nested.isPresent()) {
+                    return nested;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private String missing(int id, @Nullable Type type) {
+        return type == null ? "NULL" : Sql.cast(constants.getOrDefault(id, "NULL"), type);
+    }
+
+    /** Returns the very same text if nothing needs changing, which keeps DuckDB's filters and projections pushed down. */
+    private String convert(String value, StoredColumn stored, Type type, int depth) {
+        String item = "item" + depth;
+        if (type instanceof Types.StructType struct && stored.type().equals(StoredColumn.STRUCT)) {
+            return struct(value, stored, struct, depth);
+        }
+        if (type instanceof Types.ListType list && stored.type().equals(StoredColumn.LIST)) {
+            String element = convert(item, stored.children().getFirst(), list.elementType(), depth + 1);
+            return element.equals(item) ? value : "list_transform(%s, lambda %s: %s)".formatted(value, item, element);
+        }
+        if (type instanceof Types.MapType map && stored.type().equals(StoredColumn.MAP)) {
+            String key = convert(member(item, 0), stored.children().getFirst(), map.keyType(), depth + 1);
+            String mapped = convert(member(item, 1), stored.children().getLast(), map.valueType(), depth + 1);
+            return key.equals(member(item, 0)) && mapped.equals(member(item, 1))
+                    ? value
+                    : "map_from_entries(list_transform(map_entries(%s), lambda %s: {key: %s, value: %s}))"
+                            .formatted(value, item, key, mapped);
+        }
+        return primitive(value, stored, type);
+    }
+
+    private String struct(String value, StoredColumn stored, Types.StructType struct, int depth) {
+        List<Integer> ids = stored.children().stream().map(StoredColumn::id).toList();
+        List<String> members = new ArrayList<>();
+        boolean isSame = ids.size() == struct.fields().size();
+        for (Types.NestedField field : struct.fields()) {
+            int position = ids.indexOf(field.fieldId());
+            String member = position < 0
+                    ? missing(field.fieldId(), field.type())
+                    : convert(member(value, position), stored.children().get(position), field.type(), depth);
+            isSame &= position == members.size()
+                    && member.equals(member(value, position))
+                    && stored.children().get(position).name().equals(field.name());
+            members.add(Sql.name(field.name()) + " := " + member);
+        }
+        return isSame
+                ? value
+                : "CASE WHEN %s IS NOT NULL THEN struct_pack(%s) END".formatted(value, String.join(", ", members));
+    }
+
+    /** Only casts that keep the value, or else fail. */
+    private static String primitive(String value, StoredColumn stored, Type type) {
+        String from = stored.type();
+        if (from.equals(SqlTypes.name(type))) {
+            return value;
+        }
+        if (type.typeId() == Type.TypeID.STRING && from.equals("BLOB")) {
+            return "decode(%s)".formatted(value);
+        }
+        String exact = switch (type.typeId()) {
+            case INTEGER, LONG -> INTEGERS;
+            case DOUBLE -> "FLOAT";
+            case DECIMAL -> "DECIMAL\\(\\d+,%d\\)".formatted(((Types.DecimalType) type).scale());
+            case TIME -> "TIME WITH TIME ZONE";
+            case TIMESTAMP -> "TIMESTAMP( WITH TIME ZONE|_MS|_S)?";
+            case STRING -> "JSON";
+            case UUID -> "BLOB";
+            default -> "";
+        };
+        if (!from.matches(exact + "|\"?NULL\"?")) {
+            throw Failure.UNSUPPORTED.because("a file stores column %s as %s, which does not read exactly as %s"
+                    .formatted(stored.name(), from, type));
+        }
+        return Sql.cast(value, type);
+    }
+
+    private static String member(String struct, int position) {
+        return "struct_extract_at(%s, %d)".formatted(struct, position + 1);
+    }
+
+    private static String columnName(int position) {
+        return "stored" + position;
+    }
+}

@@ -1,0 +1,50 @@
+package io.tallyhouse.query.engine.scan;
+
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+
+/** A pinned table as a statement sees it: a view in the child, over the files that the statement may need. */
+public final class Scan {
+    private final int id;
+    private final String view;
+    private final PinnedTable table;
+    private final boolean withPlaces;
+    private volatile Iterable<ScanTask> tasks;
+
+    Scan(int id, String view, PinnedTable table, boolean withPlaces) {
+        this.id = id;
+        this.view = view;
+        this.table = table;
+        this.withPlaces = withPlaces;
+        this.tasks = matching(table, Expressions.alwaysTrue());
+    }
+
+    public PinnedTable table() {
+        return table;
+    }
+
+    /** Each iteration may list them anew. */
+    public Iterable<ScanTask> tasks() {
+        return tasks;
+    }
+
+    int id() {
+        return id;
+    }
+
+    String view() {
+        return view;
+    }
+
+    boolean withPlaces() {
+        return withPlaces;
+    }
+
+    void narrowTo(Iterable<ScanTask> needed) {
+        tasks = needed;
+    }
+
+    static Iterable<ScanTask> matching(PinnedTable table, Expression filter) {
+        return () -> new TaskListing(table.files(filter));
+    }
+}

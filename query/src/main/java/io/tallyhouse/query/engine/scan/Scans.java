@@ -1,0 +1,193 @@
+package io.tallyhouse.query.engine.scan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.child.ScanFunction;
+import io.tallyhouse.query.engine.child.Stream;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.syntax.Sql;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.TypeUtil;
+
+/**
+ * Gives one statement its tables. Each starts as a stream of all its files, which is enough to plan with and always
+ * right. The plan then narrows it, and one that fits the cache becomes a plain reading of local files.
+ */
+public final class Scans implements AutoCloseable {
+    private static final int MAX_HELD_FILES = 10_000;
+    private static final int LISTINGS_AT_ONCE = 8;
+
+    /** A query that stops at its first rows does not fetch more than this up front. */
+    private static final long WORTH_STREAMING_BYTES = 64 << 20;
+
+    /** These would turn a long IN list into a join, or only take time. */
+    private static final String NOT_FOR_PRUNING = "in_clause,join_order,build_side_probe_side,common_subplan";
+
+    /** @param isWhole whether there are no more tasks than these */
+    private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, boolean stopsEarly) {
+        long sizeBytes() {
+            return tasks.stream().mapToLong(task -> task.data().sizeBytes()).sum();
+        }
+    }
+
+    private final Sandbox sandbox;
+    private final Inputs inputs;
+    private final Streams streams;
+    private final boolean prunes;
+    private final List<Scan> scans = new CopyOnWriteArrayList<>();
+    private long holdableBytes;
+
+    public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
+        this.sandbox = sandbox;
+        this.inputs = new Inputs(cache, sandbox);
+        this.streams = new Streams(sandbox, inputs, scans::get, cache.capacityBytes() / 8);
+        this.prunes = prunes;
+        this.holdableBytes = cache.capacityBytes() / 2;
+    }
+
+    /** @param withPlaces whether the view also has {@link ReadQuery#FILE} and {@link ReadQuery#ROW} */
+    public Scan declare(String view, PinnedTable table, boolean withPlaces) {
+        Set<String> names = new HashSet<>(withPlaces ? List.of(ReadQuery.FILE, ReadQuery.ROW) : List.of());
+        for (String name : TypeUtil.indexNameById(table.schema().asStruct()).values()) {
+            if (!names.add(Sql.name(Ascii.toLowerCase(name)))) {
+                throw Failure.UNSUPPORTED.because(
+                        "SQL cannot tell column %s of %s from another; rename it".formatted(name, table.name()));
+            }
+        }
+        Scan scan = new Scan(scans.size(), view, table, withPlaces);
+        scans.add(scan);
+        sandbox.declare(Stream.newBuilder()
+                .setId(scan.id())
+                .setShapeSql(ReadQuery.shape(table.schema(), withPlaces))
+                .setMaxThreads(1)
+                .build());
+        sandbox.run("CREATE VIEW %s AS FROM %s(%d)".formatted(view, ScanFunction.NAME, scan.id()));
+        return scan;
+    }
+
+    /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */
+    public void load(String query) {
+        if (scans.isEmpty()) {
+            return;
+        }
+        List<Listed> listings = Parallel.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
+            Scan scan = scans.get(demand.getKey());
+            if (prunes) {
+                scan.narrowTo(Scan.matching(scan.table(), demand.getValue().filter()));
+            }
+            return list(scan, demand.getValue().stopsEarly());
+        });
+        load(listings);
+    }
+
+    /** Declares a view of just these files. */
+    public void declareLoaded(String view, PinnedTable table, List<ScanTask> tasks) {
+        Scan scan = declare(view, table, true);
+        scan.narrowTo(tasks);
+        load(List.of(list(scan, false)));
+    }
+
+    public boolean reads(PinnedTable table) {
+        return scans.stream().anyMatch(scan -> scan.table().uuid().equals(table.uuid()));
+    }
+
+    public String withLocations(String message) {
+        return inputs.withLocations(message);
+    }
+
+    public long filesRead() {
+        return inputs.filesRead();
+    }
+
+    public long bytesRead() {
+        return inputs.bytesRead();
+    }
+
+    @Override
+    public void close() {
+        streams.close();
+        inputs.close();
+    }
+
+    private Map<Integer, Demands.Demand> demands(String query) {
+        String plan = sandbox.run(
+                "SET disabled_optimizers = '%s'".formatted(NOT_FOR_PRUNING),
+                "SELECT left(json_serialize_plan(%s, optimize := true, skip_null := true, skip_empty := true), %d)"
+                        .formatted(Sql.string(query), Sql.MAX_JSON_CHARS + 1));
+        sandbox.run("SET disabled_optimizers = ''");
+        Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
+        if (tree.isPresent()) {
+            return Demands.of(tree.get(), id -> scans.get(id).table().schema());
+        }
+        // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
+        sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
+        return scans.stream()
+                .collect(Collectors.toMap(Scan::id, _ -> new Demands.Demand(Expressions.alwaysTrue(), false)));
+    }
+
+    private static Listed list(Scan scan, boolean stopsEarly) {
+        Iterator<ScanTask> all = scan.tasks().iterator();
+        List<ScanTask> first = Lists.newArrayList(Iterators.limit(all, MAX_HELD_FILES));
+        boolean isWhole = !all.hasNext();
+        if (isWhole) {
+            scan.narrowTo(first);
+        }
+        return new Listed(scan, first, isWhole, stopsEarly);
+    }
+
+    private void load(List<Listed> listings) {
+        List<Map.Entry<Listed, Inputs.Hold>> held = new ArrayList<>();
+        for (Listed listed : listings.stream()
+                .sorted(Comparator.comparingLong(Listed::sizeBytes))
+                .toList()) {
+            tryHold(listed).ifPresentOrElse(hold -> held.add(Map.entry(listed, hold)), () -> stream(listed));
+        }
+        List<String> views = Parallel.map(held, LISTINGS_AT_ONCE, each -> {
+            Scan scan = each.getKey().scan();
+            String rows = ReadQuery.of(
+                    scan.table(),
+                    scan.withPlaces(),
+                    each.getKey().tasks(),
+                    each.getValue().fetch());
+            return "CREATE OR REPLACE VIEW %s AS %s".formatted(scan.view(), rows);
+        });
+        sandbox.run(views.toArray(String[]::new));
+    }
+
+    private Optional<Inputs.Hold> tryHold(Listed listed) {
+        long bytes = listed.sizeBytes();
+        if (!listed.isWhole() || bytes > holdableBytes || (listed.stopsEarly() && bytes > WORTH_STREAMING_BYTES)) {
+            return Optional.empty();
+        }
+        Optional<Inputs.Hold> hold = inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks()));
+        holdableBytes -= hold.isPresent() ? bytes : 0;
+        return hold;
+    }
+
+    private void stream(Listed listed) {
+        List<TableFile> files = listed.tasks().stream().map(ScanTask::data).toList();
+        long rows = files.stream()
+                .mapToLong(file -> file.listed().file().recordCount())
+                .sum();
+        sandbox.declare(Stream.newBuilder()
+                .setId(listed.scan().id())
+                // It only has to put a table that is too long to list on the probing side of a join.
+                .setEstimatedRows(listed.isWhole() ? rows : 100 * rows)
+                .setMaxThreads(streams.threadsFor(
+                        files.stream().mapToLong(TableFile::sizeBytes).max().orElse(0)))
+                .build());
+    }
+}

@@ -1,0 +1,123 @@
+package io.tallyhouse.query.engine.scan;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.child.Pass;
+import io.tallyhouse.query.engine.child.Report;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds the child the tables that are not held whole, a batch of files at a time. */
+final class Streams implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
+    private static final int MAX_BATCH_FILES = 64;
+    private static final long MAX_BATCH_BYTES = 32 << 20;
+
+    private final Sandbox sandbox;
+    private final Inputs inputs;
+    private final IntFunction<Scan> scans;
+    private final long roomBytes;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<Long, Cursor> passes = new ConcurrentHashMap<>();
+    private final Map<Long, Inputs.Hold> batches = new ConcurrentHashMap<>();
+
+    /** @param roomBytes about how much of the cache one stream should take at a time */
+    Streams(Sandbox sandbox, Inputs inputs, IntFunction<Scan> scans, long roomBytes) {
+        this.sandbox = sandbox;
+        this.inputs = inputs;
+        this.scans = scans;
+        this.roomBytes = roomBytes;
+        sandbox.onScan(this::accept);
+    }
+
+    /** Each thread holds a batch, which is at least one file. */
+    int threadsFor(long largestFileBytes) {
+        return Math.clamp(
+                roomBytes / Math.max(largestFileBytes, batchBytes()),
+                1,
+                sandbox.limits().threads());
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private long batchBytes() {
+        return Math.clamp(roomBytes / sandbox.limits().threads(), 1, MAX_BATCH_BYTES);
+    }
+
+    private void accept(Report report) {
+        try {
+            switch (report.getKindCase()) {
+                case WANTED -> {
+                    Cursor cursor =
+                            passes.computeIfAbsent(report.getWanted().getNumber(), _ -> new Cursor(report.getWanted()));
+                    threads.execute(() -> serve(report.getId(), cursor));
+                }
+                case FINISHED -> {
+                    Inputs.Hold batch = batches.remove(report.getId());
+                    if (batch != null) {
+                        inputs.release(batch);
+                    }
+                }
+                default -> passes.remove(report.getEnded().getNumber());
+            }
+        } catch (RejectedExecutionException over) {
+            sandbox.answer(report.getId(), "SELECT error('the statement has ended')");
+        }
+    }
+
+    private void serve(long id, Cursor cursor) {
+        try {
+            List<ScanTask> tasks = cursor.nextBatch();
+            if (tasks.isEmpty()) {
+                sandbox.answer(id, "");
+                return;
+            }
+            Inputs.Hold hold = inputs.holdInPassing(cursor.scan.table(), ScanTask.files(tasks));
+            batches.put(id, hold);
+            sandbox.answer(id, ReadQuery.of(cursor.scan.table(), cursor.scan.withPlaces(), tasks, hold.fetch()));
+        } catch (RequestException failed) {
+            // Through DuckDB, the kind of failure would be lost.
+            sandbox.kill(failed);
+        } catch (RuntimeException bug) {
+            LOG.error("Cannot stream a table", bug);
+            sandbox.kill(Failure.UNSUPPORTED.because(
+                    "cannot read %s: %s".formatted(cursor.scan.table().name(), bug), bug));
+        }
+    }
+
+    private final class Cursor {
+        private final Scan scan;
+        private @Nullable Iterator<ScanTask> tasks;
+
+        Cursor(Pass pass) {
+            this.scan = scans.apply(pass.getStream());
+        }
+
+        synchronized List<ScanTask> nextBatch() {
+            if (tasks == null) {
+                tasks = scan.tasks().iterator();
+            }
+            List<ScanTask> batch = new ArrayList<>();
+            for (long bytes = 0; bytes < batchBytes() && batch.size() < MAX_BATCH_FILES && tasks.hasNext(); ) {
+                batch.add(tasks.next());
+                bytes += batch.getLast().data().sizeBytes();
+            }
+            return batch;
+        }
+    }
+}

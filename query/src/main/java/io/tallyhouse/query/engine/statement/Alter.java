@@ -1,0 +1,140 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Tokens;
+import io.tallyhouse.query.engine.write.Changes;
+import io.tallyhouse.query.engine.write.Draft;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.UpdateProperties;
+import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.RenameTableRequest;
+import org.apache.iceberg.types.Types;
+
+/** ALTER TABLE and ALTER VIEW. None of it touches a file. */
+final class Alter {
+    private Alter() {}
+
+    static Plan plan(Session session, Tokens tokens) {
+        boolean isView = tokens.accept("VIEW");
+        if (!isView) {
+            tokens.expect("TABLE");
+        }
+        boolean mayBeAbsent = tokens.accept("IF EXISTS");
+        TableIdentifier name = session.spelling(tokens.name(), isView);
+        if (mayBeAbsent && !session.exists(name, isView)) {
+            return Plan.NOTHING;
+        }
+        if (isView || tokens.peek("RENAME TO")) {
+            return rename(session, name, tokens, isView);
+        }
+        Consumer<Draft> edit = edit(session, tokens);
+        tokens.expectEnd();
+        Tenant tenant = session.tenant();
+        return new Plan.Write(() -> {
+            Draft draft = Draft.load(tenant, name);
+            return Changes.checked(() -> {
+                edit.accept(draft);
+                return draft.asUpdate(tenant.route(name));
+            });
+        });
+    }
+
+    private static Plan rename(Session session, TableIdentifier from, Tokens tokens, boolean isView) {
+        tokens.expect("RENAME TO");
+        Name to = tokens.name();
+        tokens.expectEnd();
+        return Plan.Write.of(Changes.post(
+                session.tenant().prefix().to(isView ? "views" : "tables", "rename"),
+                RenameTableRequest.builder()
+                        .withSource(from)
+                        .withDestination(
+                                to.isQualified()
+                                        ? session.newName(to)
+                                        : to.spellings(from.namespace()).getLast())
+                        .build()));
+    }
+
+    private static Consumer<Draft> edit(Session session, Tokens tokens) {
+        if (tokens.accept("SET PARTITIONED BY") || tokens.peek("RESET PARTITIONED BY")) {
+            Tokens fields = tokens.accept("RESET PARTITIONED BY") ? Tokens.of("") : tokens.parenthesized();
+            return draft -> {
+                PartitionSpec spec = TableClauses.spec(draft.current().schema(), fields.copy());
+                draft.commit(draft.current(), draft.current().updatePartitionSpec(spec));
+            };
+        }
+        if (tokens.accept("SET TBLPROPERTIES") || tokens.accept("SET")) {
+            Map<String, String> properties = TableClauses.properties(tokens.parenthesized());
+            return properties(update -> properties.forEach(update::set));
+        }
+        if (tokens.accept("RESET")) {
+            List<String> keys =
+                    tokens.parenthesized().list().stream().map(Tokens::value).toList();
+            return properties(update -> keys.forEach(update::remove));
+        }
+        BiConsumer<UpdateSchema, Schema> change = columnChange(session, tokens);
+        return draft -> {
+            UpdateSchema update = draft.table().updateSchema().caseSensitive(false);
+            change.accept(update, draft.current().schema());
+            update.commit();
+        };
+    }
+
+    private static Consumer<Draft> properties(Consumer<UpdateProperties> change) {
+        return draft -> {
+            UpdateProperties update = draft.table().updateProperties();
+            change.accept(update);
+            update.commit();
+        };
+    }
+
+    private static BiConsumer<UpdateSchema, Schema> columnChange(Session session, Tokens tokens) {
+        if (!tokens.peek("ADD", "DROP", "RENAME", "ALTER")) {
+            throw tokens.unexpected("ADD, DROP, RENAME, ALTER, SET or RESET");
+        }
+        Tokens verb = Tokens.of(tokens.value());
+        tokens.accept("COLUMN");
+        boolean isOptional = tokens.accept(verb.peek("ADD") ? "IF NOT EXISTS" : "IF EXISTS");
+        Name column = tokens.name();
+        String path = column.toString();
+        Consumer<UpdateSchema> change;
+        if (verb.peek("ADD")) {
+            change = add(column, TableClauses.column(session, column.last(), tokens));
+        } else if (verb.peek("DROP")) {
+            change = update -> update.deleteColumn(path);
+        } else if (verb.peek("RENAME")) {
+            tokens.expect("TO");
+            String to = tokens.identifier();
+            change = update -> update.renameColumn(path, to);
+        } else if (tokens.accept("DROP NOT NULL")) {
+            change = update -> update.makeColumnOptional(path);
+        } else if (tokens.accept("SET DATA TYPE") || tokens.accept("TYPE")) {
+            Types.NestedField wider = session.field(path, tokens.until());
+            change = update -> update.updateColumn(path, wider.type().asPrimitiveType());
+        } else {
+            throw tokens.unexpected("TYPE or DROP NOT NULL");
+        }
+        return (update, schema) -> {
+            if (!isOptional || verb.peek("ADD") == (schema.caseInsensitiveFindField(path) == null)) {
+                change.accept(update);
+            }
+        };
+    }
+
+    private static Consumer<UpdateSchema> add(Name column, Types.NestedField field) {
+        if (field.isRequired()) {
+            throw Failure.INVALID.because(
+                    "a new column cannot be NOT NULL, since the rows so far have no value for it");
+        }
+        String parent =
+                String.join(".", column.written().subList(0, column.written().size() - 1));
+        return update -> update.addColumn(parent.isEmpty() ? null : parent, field.name(), field.type());
+    }
+}

@@ -1,0 +1,78 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.Change;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Tokens;
+import io.tallyhouse.query.engine.write.Changes;
+import io.tallyhouse.query.engine.write.NewTable;
+import io.tallyhouse.query.engine.write.Redefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+
+/** CREATE [OR REPLACE] TABLE, with its columns or from a query. */
+final class CreateTable {
+    private CreateTable() {}
+
+    static Plan plan(Session session, Tokens tokens, boolean replaces) {
+        boolean mayExist = !replaces && tokens.accept("IF NOT EXISTS");
+        Name name = tokens.name();
+        List<Types.NestedField> columns = tokens.peek("(") ? columns(session, tokens.parenthesized()) : List.of();
+        Tokens partitioning = tokens.accept("PARTITIONED BY") ? tokens.parenthesized() : Tokens.of("");
+        Map<String, String> properties = tokens.accept("WITH") || tokens.accept("TBLPROPERTIES")
+                ? TableClauses.properties(tokens.parenthesized())
+                : Map.of();
+        Optional<PinnedTable> replaced = replaces ? session.findTarget(name, true) : Optional.empty();
+        Optional<String> query = Optional.empty();
+        if (columns.isEmpty()) {
+            tokens.expect("AS");
+            if (mayExist && session.exists(session.spelling(name, false), false)) {
+                return Plan.NOTHING;
+            }
+            query = Optional.of(session.bind(tokens.text()));
+            columns = session.columns(query.get()).stream().map(session::field).toList();
+        } else {
+            tokens.expectEnd();
+        }
+        List<Types.NestedField> fields = columns;
+        Schema schema = Changes.checked(() -> TypeUtil.assignIncreasingFreshIds(new Schema(fields)));
+        NewTable wanted =
+                new NewTable(schema, Changes.checked(() -> TableClauses.spec(schema, partitioning)), properties);
+        if (replaced.isPresent()) {
+            return replace(session, replaced.get(), wanted, query);
+        }
+        Change.Builder change = query.isEmpty()
+                ? wanted.createEmpty(session.tenant(), session.spelling(name, false))
+                : create(session, name, wanted, query.get());
+        return Plan.Write.of(mayExist ? Changes.tolerating(change, Failure.ALREADY_EXISTS) : change);
+    }
+
+    private static Change.Builder create(Session session, Name name, NewTable wanted, String query) {
+        Redefinition staged = Redefinition.stage(session.tenant(), session.spelling(name, false), wanted);
+        session.load(query);
+        return staged.commit(session.writer().write(query, staged.destination()));
+    }
+
+    private static Plan replace(Session session, PinnedTable table, NewTable wanted, Optional<String> query) {
+        session.load(query.orElse("SELECT 1"));
+        return new Plan.Write(
+                wanted.describes(table)
+                        ? session.writer().overwrite(table, query)
+                        : session.writer()
+                                .redefine(table, wanted, query, session.scans().reads(table)));
+    }
+
+    private static List<Types.NestedField> columns(Session session, Tokens list) {
+        List<Types.NestedField> columns = new ArrayList<>();
+        for (Tokens column : list.list()) {
+            columns.add(TableClauses.column(session, column.identifier(), column));
+        }
+        return columns;
+    }
+}

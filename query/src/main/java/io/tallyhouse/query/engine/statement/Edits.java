@@ -1,0 +1,39 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.query.engine.syntax.Tokens;
+import io.tallyhouse.query.engine.write.TableWriter;
+import java.util.Optional;
+
+/** UPDATE and DELETE. */
+final class Edits {
+    private Edits() {}
+
+    static Plan update(Session session, String with, Tokens tokens) {
+        Target target = Target.read(session, tokens);
+        tokens.expect("SET");
+        NewRow row = NewRow.assigned(target.table(), tokens.until("FROM", "WHERE"));
+        return target.apply(
+                with,
+                target.selectEdit(Target.edit(row.struct(target::oldValue))) + matches(target, "FROM", tokens),
+                true);
+    }
+
+    static Plan delete(Session session, String with, Tokens tokens) {
+        Target target = Target.read(session, tokens);
+        if (!tokens.isEmpty()) {
+            return target.apply(with, target.selectEdit(Target.edit("NULL")) + matches(target, "USING", tokens), false);
+        }
+        String count = "SELECT count(*) FROM " + target.relation();
+        session.load(count);
+        long rows = Long.parseLong(session.sandbox().run(count));
+        return new Plan.Write(
+                session.writer().rewrite(target.table(), Optional.empty(), TableWriter.allFiles(target.table()), rows));
+    }
+
+    private static String matches(Target target, String joinWord, Tokens tokens) {
+        String others = tokens.accept(joinWord) ? ", " + tokens.until("WHERE").text() : "";
+        String condition = tokens.accept("WHERE") ? " WHERE (" + tokens.until().text() + ")" : "";
+        tokens.expectEnd();
+        return " FROM " + target.relation() + others + condition;
+    }
+}

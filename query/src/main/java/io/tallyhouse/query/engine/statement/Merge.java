@@ -1,0 +1,148 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** MERGE. Its three kinds of row are three joins, so that each clause sees only the columns that SQL gives it. */
+final class Merge {
+    private enum Rows {
+        MATCHED,
+        ONLY_IN_SOURCE,
+        ONLY_IN_TARGET
+    }
+
+    private static final String SOURCE = Sql.name("#source");
+
+    private final Target target;
+    private final String with;
+    private final String source;
+    private final String alias;
+    private final Map<Rows, StringBuilder> cases = new EnumMap<>(Rows.class);
+
+    private Merge(Target target, String with, String source) {
+        this.target = target;
+        this.with = with;
+        this.source = "SELECT * FROM " + source;
+        JsonNode from = Sql.json(target.session().sandbox().run(References.treeOf(this.source)))
+                .at("/statements/0/node/from_table");
+        if (from.isMissingNode() || from.path("type").asText().equals("JOIN")) {
+            throw Failure.UNSUPPORTED.because("the source of a MERGE is one table, or a query in parentheses");
+        }
+        this.alias = Sql.name(from.path("alias").asText(from.path("table_name").asText("source")));
+    }
+
+    static Plan plan(Session session, String with, Tokens tokens) {
+        Target target = Target.read(session, tokens);
+        tokens.expect("USING");
+        Merge merge = new Merge(target, with, tokens.until("ON", "USING").text());
+        String condition = merge.condition(tokens);
+        while (tokens.accept("WHEN")) {
+            merge.addClause(tokens.until("WHEN"));
+        }
+        tokens.expectEnd();
+        return target.apply(with, merge.edits(condition), true);
+    }
+
+    private String condition(Tokens tokens) {
+        if (tokens.accept("ON")) {
+            return "(" + tokens.until("WHEN").text() + ")";
+        }
+        tokens.expect("USING");
+        return String.join(
+                " AND ",
+                tokens.parenthesized().list().stream()
+                        .map(column -> Sql.name(column.identifier()))
+                        .map(column -> "%s.%s = %s.%s".formatted(target.alias(), column, alias, column))
+                        .toList());
+    }
+
+    /** The source is read once, so that all three joins see the same rows even if it draws them at random. */
+    private String edits(String condition) {
+        String sourceRows = SOURCE + " AS " + alias;
+        List<String> parts = new ArrayList<>();
+        cases.forEach((rows, clauses) -> {
+            String edit = "CASE" + clauses + " END";
+            parts.add(
+                    switch (rows) {
+                        case MATCHED ->
+                            "%s FROM %s JOIN %s ON %s"
+                                    .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
+                        case ONLY_IN_SOURCE ->
+                            "%s FROM %s ANTI JOIN %s ON %s"
+                                    .formatted(Target.selectInsertion(edit), sourceRows, target.relation(), condition);
+                        case ONLY_IN_TARGET ->
+                            "%s FROM %s ANTI JOIN %s ON %s"
+                                    .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
+                    });
+        });
+        return "WITH %s AS MATERIALIZED (%s) %s".formatted(SOURCE, source, String.join(" UNION ALL ", parts));
+    }
+
+    private void addClause(Tokens clause) {
+        Rows rows = clause.accept("MATCHED")
+                ? Rows.MATCHED
+                : clause.accept("NOT MATCHED BY SOURCE") ? Rows.ONLY_IN_TARGET : Rows.ONLY_IN_SOURCE;
+        if (rows == Rows.ONLY_IN_SOURCE) {
+            clause.expect("NOT MATCHED");
+            clause.accept("BY TARGET");
+        }
+        String condition = clause.accept("AND") ? clause.until("THEN").text() : "true";
+        clause.expect("THEN");
+        String edit = action(rows, clause);
+        clause.expectEnd();
+        cases.computeIfAbsent(rows, _ -> new StringBuilder()).append(" WHEN (%s) THEN %s".formatted(condition, edit));
+    }
+
+    private String action(Rows rows, Tokens clause) {
+        String noRow = Target.edit(Sql.cast("NULL", target.table().schema().asStruct()));
+        if (clause.accept("DO NOTHING")) {
+            return "CASE WHEN false THEN %s END".formatted(noRow);
+        }
+        if (rows == Rows.ONLY_IN_SOURCE) {
+            clause.expect("INSERT");
+            return Target.edit(inserted(clause).struct(_ -> "NULL"));
+        }
+        if (clause.accept("DELETE")) {
+            return noRow;
+        }
+        clause.expect("UPDATE");
+        NewRow row = !clause.accept("SET") || clause.accept("*")
+                ? wholeSourceRow(clause)
+                : NewRow.assigned(target.table(), clause);
+        return Target.edit(row.struct(target::oldValue));
+    }
+
+    private NewRow inserted(Tokens clause) {
+        if (!clause.peek("(", "VALUES")) {
+            return wholeSourceRow(clause);
+        }
+        List<String> columns = NewRow.columnNames(target.table(), clause);
+        clause.expect("VALUES");
+        return NewRow.of(
+                target.table(),
+                columns,
+                clause.parenthesized().list().stream().map(Tokens::text).toList());
+    }
+
+    /** By position unless it says BY NAME, as in DuckDB. */
+    private NewRow wholeSourceRow(Tokens clause) {
+        boolean byName = clause.accept("BY NAME");
+        clause.accept("BY POSITION");
+        clause.accept("*");
+        Session session = target.session();
+        List<String> names = session.columns(session.bind(with + " " + source)).stream()
+                .map(Session.Column::name)
+                .toList();
+        return NewRow.of(
+                target.table(),
+                byName ? names : NewRow.columnNames(target.table(), clause),
+                names.stream().map(name -> alias + "." + Sql.name(name)).toList());
+    }
+}

@@ -1,0 +1,18 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.query.engine.Change;
+import java.util.function.Supplier;
+
+/** What is left of a statement once its inputs are ready. So far, nothing that anyone can see has changed. */
+public sealed interface Plan {
+    Write NOTHING = new Write(Change::getDefaultInstance);
+
+    record Query(String sql) implements Plan {}
+
+    /** @param proposals asked again after a conflict; the same change twice means that the statement must start over */
+    record Write(Supplier<Change> proposals) implements Plan {
+        public static Write of(Change.Builder change) {
+            return new Write(change::build);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
+import io.tallyhouse.query.engine.syntax.Tokens;
+import io.tallyhouse.query.engine.write.TableWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+
+/** What the steps of one statement share. Text from the tenant reaches the child only through {@link #bind}. */
+public final class Session {
+    record Column(String name, String type) {}
+
+    private final Statement statement;
+    private final Tenant tenant;
+    private final Sandbox sandbox;
+    private final Scans scans;
+    private final Sources sources;
+    private final Binder binder;
+    private final SqlTypes types = new SqlTypes();
+
+    public Session(Statement statement, Tenant tenant, Sandbox sandbox, Scans scans, Sources sources) {
+        this.statement = statement;
+        this.tenant = tenant;
+        this.sandbox = sandbox;
+        this.scans = scans;
+        this.sources = sources;
+        this.binder = new Binder(sandbox, scans, sources);
+    }
+
+    Statement statement() {
+        return statement;
+    }
+
+    Tenant tenant() {
+        return tenant;
+    }
+
+    Sandbox sandbox() {
+        return sandbox;
+    }
+
+    Scans scans() {
+        return scans;
+    }
+
+    TableWriter writer() {
+        return new TableWriter(tenant, sandbox, statement.id());
+    }
+
+    Namespace home() {
+        return Name.namespace(List.of(statement.namespace()));
+    }
+
+    /** Returns the query as the child can run it. */
+    String bind(String query) {
+        return binder.bind(query, home());
+    }
+
+    /** Settles the statement's snapshots, and readies their files for this bound query. */
+    void load(String bound) {
+        sources.save();
+        scans.load(bound);
+    }
+
+    List<Column> columns(String bound) {
+        JsonNode columns = Sql.json(sandbox.run(
+                "SELECT to_json(list([column_name, column_type])) FROM (DESCRIBE FROM (%s))".formatted(bound)));
+        return Streams.stream(columns)
+                .map(column ->
+                        new Column(column.path(0).asText(), column.path(1).asText()))
+                .toList();
+    }
+
+    /** Each has an id that no other of this statement's has. */
+    Types.NestedField field(Column column) {
+        return types.field(column.name(), column.type());
+    }
+
+    Types.NestedField field(String name, Tokens type) {
+        String query = bind("SELECT CAST(NULL AS %s) AS c".formatted(type.text()));
+        return types.field(name, columns(query).getFirst().type());
+    }
+
+    /**
+     * Pins the table that the statement writes. Call it before {@link #bind}, so that readings of it share the pin.
+     *
+     * @param rewrites whether it will remove files, which compaction must then leave alone
+     */
+    Optional<PinnedTable> findTarget(Name name, boolean rewrites) {
+        return sources.find(name.spellings(home()), "", () -> Map.of("reserve", rewrites))
+                .map(found -> Optional.ofNullable(found.table())
+                        .orElseThrow(() -> Failure.INVALID.because(found.name() + " is a view, not a table")));
+    }
+
+    PinnedTable target(Name name, boolean rewrites) {
+        return findTarget(name, rewrites)
+                .orElseThrow(() -> Failure.NO_SUCH_TABLE.because(
+                        "there is no table " + name.spellings(home()).getLast()));
+    }
+
+    /** The spelling under which a table or view exists, or else the one for a new one. */
+    TableIdentifier spelling(Name name, boolean isView) {
+        List<TableIdentifier> spellings = name.spellings(home());
+        TableIdentifier written = spellings.getFirst();
+        return spellings.size() > 1 && exists(written, isView) ? written : newName(name);
+    }
+
+    /** Its namespace is spelled as it exists. */
+    TableIdentifier newName(Name name) {
+        List<TableIdentifier> spellings = name.spellings(home());
+        Namespace written = spellings.getFirst().namespace();
+        return TableIdentifier.of(
+                spelling(written, spellings.getLast().namespace()),
+                spellings.getLast().name());
+    }
+
+    Namespace spelling(Namespace written, Namespace folded) {
+        return written.equals(folded)
+                        || Sources.ifPresent(() -> tenant.rest().get(tenant.route(written)))
+                                .isPresent()
+                ? written
+                : folded;
+    }
+
+    boolean exists(TableIdentifier name, boolean isView) {
+        return Sources.ifPresent(() -> tenant.rest()
+                        .get(
+                                isView
+                                        ? Views.route(tenant, name)
+                                        : tenant.route(name).to("head")))
+                .isPresent();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.model.Failure;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.types.Type;
+
+/** Writes pieces of DuckDB's SQL, and reads the JSON that it answers with. */
+public final class Sql {
+    private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+
+    /** As a tree it takes ten times this, on the node's own heap. */
+    public static final int MAX_JSON_CHARS = 16 << 20;
+
+    private Sql() {}
+
+    public static String name(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    public static String string(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
+    public static String cast(String expression, Type type) {
+        return "CAST((%s) AS %s)".formatted(expression, SqlTypes.name(type));
+    }
+
+    public static <T> String list(Collection<T> items, Function<T, String> each) {
+        return items.stream().map(each).collect(Collectors.joining(", "));
+    }
+
+    public static JsonNode json(String text) {
+        return tryJson(text)
+                .orElseThrow(() -> Failure.TOO_LARGE.because(
+                        "the statement's syntax tree takes over 16 MiB, or is over 1,000 levels deep"));
+    }
+
+    public static Optional<JsonNode> tryJson(String text) {
+        try {
+            return text.length() <= MAX_JSON_CHARS ? Optional.of(READER.readTree(text)) : Optional.empty();
+        } catch (JsonProcessingException tooDeep) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.tallyhouse.query.engine.syntax;
+
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** Translates between a table's types and DuckDB's. */
+public final class SqlTypes {
+    private int lastId;
+
+    /** One instance gives every field that it reads an id of its own. */
+    public SqlTypes() {}
+
+    public static String name(Type type) {
+        return switch (type) {
+            case Types.StructType struct ->
+                "STRUCT(%s)"
+                        .formatted(
+                                Sql.list(struct.fields(), field -> Sql.name(field.name()) + " " + name(field.type())));
+            case Types.ListType list -> name(list.elementType()) + "[]";
+            case Types.MapType map -> "MAP(%s, %s)".formatted(name(map.keyType()), name(map.valueType()));
+            case Types.DecimalType decimal -> "DECIMAL(%d,%d)".formatted(decimal.precision(), decimal.scale());
+            case Types.TimestampType time -> time.shouldAdjustToUTC() ? "TIMESTAMP WITH TIME ZONE" : "TIMESTAMP";
+            default ->
+                switch (type.typeId()) {
+                    case BOOLEAN, INTEGER, FLOAT, DOUBLE, DATE, TIME, UUID ->
+                        type.typeId().name();
+                    case LONG -> "BIGINT";
+                    case STRING -> "VARCHAR";
+                    case FIXED, BINARY -> "BLOB";
+                    default -> throw Failure.UNSUPPORTED.because("SQL has no type for " + type);
+                };
+        };
+    }
+
+    /** @param described a type as DuckDB's DESCRIBE spells it */
+    public Types.NestedField field(String name, String described) {
+        return Types.NestedField.optional(++lastId, name, read(Tokens.of(described), name));
+    }
+
+    private Type read(Tokens tokens, String column) {
+        Type type = element(tokens, column);
+        while (tokens.accept("[")) {
+            tokens.until("]");
+            tokens.expect("]");
+            type = Types.ListType.ofOptional(++lastId, type);
+        }
+        return type;
+    }
+
+    private Type element(Tokens tokens, String column) {
+        String name = tokens.until("(", "[").text().toUpperCase(Locale.ROOT);
+        List<Tokens> arguments = tokens.peek("(") ? tokens.parenthesized().list() : List.of();
+        return switch (name) {
+            case "BOOLEAN" -> Types.BooleanType.get();
+            case "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT" -> Types.IntegerType.get();
+            case "BIGINT", "UINTEGER" -> Types.LongType.get();
+            // A sum of integers is a HUGEINT. One that does not fit fails the statement.
+            case "HUGEINT", "UHUGEINT", "UBIGINT" -> Types.DecimalType.of(38, 0);
+            case "FLOAT" -> Types.FloatType.get();
+            case "DOUBLE" -> Types.DoubleType.get();
+            case "DECIMAL" ->
+                Types.DecimalType.of(
+                        arguments.getFirst().number(), arguments.getLast().number());
+            case "DATE" -> Types.DateType.get();
+            case "TIME" -> Types.TimeType.get();
+            case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS" -> Types.TimestampType.withoutZone();
+            case "TIMESTAMP WITH TIME ZONE" -> Types.TimestampType.withZone();
+            case "VARCHAR", "JSON", "ENUM", "\"NULL\"" -> Types.StringType.get();
+            case "UUID" -> Types.UUIDType.get();
+            case "BLOB" -> Types.BinaryType.get();
+            case "MAP" ->
+                Types.MapType.ofOptional(
+                        ++lastId, ++lastId, read(arguments.getFirst(), column), read(arguments.getLast(), column));
+            case "STRUCT" -> struct(arguments, column);
+            default ->
+                throw Failure.UNSUPPORTED.because(
+                        "column %s has the type %s, which a table cannot hold; cast it".formatted(column, name));
+        };
+    }
+
+    private Type struct(List<Tokens> members, String column) {
+        List<Types.NestedField> fields = new ArrayList<>();
+        for (Tokens member : members) {
+            String name = member.identifier();
+            if (member.isEmpty() || member.peek("(", "[")) {
+                throw Failure.UNSUPPORTED.because("the fields of column %s need names".formatted(column));
+            }
+            fields.add(Types.NestedField.optional(++lastId, name, read(member, column)));
+        }
+        return Types.StructType.of(fields);
+    }
+}

@@ -1,0 +1,99 @@
+package io.tallyhouse.query.engine.write;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Route;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.Change;
+import io.tallyhouse.query.engine.StoredBody;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.util.UUIDUtil;
+
+/**
+ * Every statement that changes anything does so with one request. It is saved with its key before it is sent, so a rerun
+ * only sends it again, and the catalog applies it once.
+ */
+public final class Changes {
+    private static final int MAX_INLINE_BYTES = 64 << 10;
+
+    private Changes() {}
+
+    public static Change.Builder post(Route route, Object body) {
+        return Change.newBuilder()
+                .setMethod("POST")
+                .setPath(route.toString())
+                .setBody(ByteString.copyFrom(Json.write(body)));
+    }
+
+    public static Change.Builder delete(Route route) {
+        return Change.newBuilder().setMethod("DELETE").setPath(route.toString());
+    }
+
+    public static Change.Builder tolerating(Change.Builder change, Failure... failures) {
+        return change.addAllTolerated(Arrays.stream(failures).map(Failure::name).toList());
+    }
+
+    /** Iceberg's builders refuse a bad definition with exceptions of their own. */
+    public static <T> T checked(Supplier<T> building) {
+        try {
+            return building.get();
+        } catch (IllegalArgumentException | IllegalStateException | ValidationException illegal) {
+            throw Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal);
+        }
+    }
+
+    /** The key is made only now, since the catalog refuses one that is an hour old, as a long query's id would be. */
+    public static Change seal(Tenant tenant, Change change) {
+        Change.Builder sealed =
+                change.toBuilder().setKey(UUIDUtil.generateUuidV7().toString());
+        if (!change.hasStoredBody() || change.getBody().size() <= MAX_INLINE_BYTES) {
+            return sealed.clearStoredBody().build();
+        }
+        StoredBody.Builder stored =
+                sealed.getStoredBodyBuilder().setSizeBytes(change.getBody().size());
+        stored.setLocation(stored.getLocation() + "/metadata/" + sealed.getKey() + ".commit.json");
+        storage(tenant, stored.getTableUuid())
+                .put(stored.getLocation(), change.getBody().toByteArray());
+        return sealed.clearBody().build();
+    }
+
+    public static void send(Tenant tenant, Change change) {
+        byte[] body = change.hasStoredBody()
+                ? read(tenant, change.getStoredBody())
+                : change.getBody().toByteArray();
+        try {
+            tenant.rest()
+                    .send(
+                            change.getMethod(),
+                            new Route(change.getPath(), ""),
+                            body,
+                            Resend.WITH_KEY,
+                            UUID.fromString(change.getKey()));
+        } catch (RequestException refused) {
+            if (!change.getToleratedList().contains(refused.failure().name())) {
+                throw refused;
+            }
+        }
+    }
+
+    /** It reads and writes, also while the table has no name yet. */
+    static Storage storage(Tenant tenant, String tableUuid) {
+        Route credentials = tenant.prefix().to("tables", tableUuid, "credentials");
+        return new Storage(
+                tenant.rest().nodes(),
+                new Renewing<>(() -> StorageKeys.parse(tenant.rest().get(credentials)), StorageKeys::remainingLife));
+    }
+
+    private static byte[] read(Tenant tenant, StoredBody stored) {
+        return storage(tenant, stored.getTableUuid()).read(stored.getLocation(), 0, stored.getSizeBytes());
+    }
+}

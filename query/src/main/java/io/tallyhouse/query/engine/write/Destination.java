@@ -1,0 +1,20 @@
+package io.tallyhouse.query.engine.write;
+
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+
+/** Where new files go, and in what form. */
+public record Destination(
+        String tableUuid, String location, Schema schema, PartitionSpec spec, Map<String, String> properties) {
+    static Destination of(PinnedTable table) {
+        return new Destination(
+                table.uuid().toString(), table.location(), table.schema(), table.spec(), table.properties());
+    }
+
+    static Destination of(TableMetadata table) {
+        return new Destination(table.uuid(), table.location(), table.schema(), table.spec(), table.properties());
+    }
+}

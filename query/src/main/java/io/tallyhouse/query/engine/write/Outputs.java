@@ -1,0 +1,106 @@
+package io.tallyhouse.query.engine.write;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.HadoopClasses;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.Parallel;
+import io.tallyhouse.query.engine.syntax.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.parquet.ParquetUtil;
+import org.apache.iceberg.util.UUIDUtil;
+
+/** Has the child write a query's rows to its own disk, then describes the files and uploads them. */
+record Outputs(Sandbox sandbox, Destination destination) {
+    private static final int MAX_FILES = 10_000;
+    private static final int UPLOADS_AT_ONCE = 4;
+
+    private record Output(String path, StructLike partition) {}
+
+    List<DataFile> write(String query, Storage storage) {
+        Partitioning partitioning = new Partitioning(destination.spec());
+        List<String> keys = partitioning.keys();
+        if (keys.stream().anyMatch(key -> key.contains("murmur3"))) {
+            sandbox.run(Murmur3.MACROS.toArray(String[]::new));
+        }
+        List<Output> outputs = new ArrayList<>();
+        for (String path : copy(query, keys, Sandbox.OUTPUTS)) {
+            String rows = "read_parquet(%s, hive_partitioning = false)".formatted(Sql.string(path));
+            JsonNode first = Sql.json(
+                    keys.isEmpty()
+                            ? ""
+                            : sandbox.run(
+                                    "SELECT to_json(%s) FROM %s LIMIT 1".formatted(partitioning.sourceValues(), rows)));
+            StructLike partition = partitioning.partition(first);
+            // DuckDB cannot both partition rows and limit the files' size.
+            boolean isTooLarge =
+                    !keys.isEmpty() && sandbox.resolve(path).toFile().length() > 4 * CopyStatement.TARGET_FILE_BYTES;
+            (isTooLarge ? split(path, rows) : List.of(path)).forEach(part -> outputs.add(new Output(part, partition)));
+        }
+        HadoopClasses.initialize();
+        return Parallel.map(outputs, UPLOADS_AT_ONCE, output -> upload(output, storage)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private List<String> split(String path, String rows) {
+        List<String> parts = copy("FROM " + rows, List.of(), path + ".parts");
+        var _ = sandbox.resolve(path).toFile().delete();
+        return parts;
+    }
+
+    private List<String> copy(String query, List<String> keys, String directory) {
+        sandbox.run(CopyStatement.of(query, destination.schema(), keys, directory));
+        Path root = sandbox.resolve(directory);
+        if (!Files.exists(root)) {
+            return List.of();
+        }
+        try (Stream<Path> all = Files.walk(root)) {
+            List<String> paths = all.filter(path -> Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS))
+                    .limit(MAX_FILES + 1)
+                    .map(path -> directory + "/" + root.relativize(path))
+                    .sorted()
+                    .toList();
+            if (paths.size() > MAX_FILES) {
+                throw Failure.TOO_LARGE.because(
+                        "a statement can write at most 10,000 files; write fewer partitions at a time");
+            }
+            return paths;
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because("the worker cannot use its disk: " + problem, problem);
+        }
+    }
+
+    private Optional<DataFile> upload(Output output, Storage storage) throws IOException {
+        Path local = sandbox.resolve(output.path());
+        Metrics metrics = ParquetUtil.fileMetrics(
+                org.apache.iceberg.Files.localInput(local.toFile()),
+                MetricsConfig.from(destination.properties(), destination.schema(), null));
+        if (metrics.recordCount() == 0) {
+            return Optional.empty();
+        }
+        String location = destination.location() + "/data/" + UUIDUtil.generateUuidV7() + ".parquet";
+        storage.put(location, local);
+        DataFiles.Builder file = DataFiles.builder(destination.spec())
+                .withPath(location)
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(Files.size(local))
+                .withMetrics(metrics);
+        return Optional.of(
+                (destination.spec().fields().isEmpty() ? file : file.withPartition(output.partition())).build());
+    }
+}

@@ -1,0 +1,95 @@
+package io.tallyhouse.query.engine.write;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.query.engine.Change;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+
+/** Gives a table its definition and its rows at once, which only Iceberg's form of commit can do. */
+public final class Redefinition {
+    private final Tenant tenant;
+    private final TableIdentifier name;
+    private final Draft draft;
+    private final boolean creates;
+
+    private Redefinition(Tenant tenant, TableIdentifier name, Draft draft, boolean creates) {
+        this.tenant = tenant;
+        this.name = name;
+        this.draft = draft;
+        this.creates = creates;
+    }
+
+    /** The table has no name until the commit. If there is none, the catalog drops it. */
+    public static Redefinition stage(Tenant tenant, TableIdentifier name, NewTable wanted) {
+        Draft staged = new Draft(tenant.rest()
+                .send(
+                        "POST",
+                        tenant.route(name.namespace()).to("tables"),
+                        wanted.request(name).stageCreate().build(),
+                        Resend.FREELY));
+        return new Redefinition(tenant, name, staged, true);
+    }
+
+    static Redefinition replace(Tenant tenant, TableIdentifier name, NewTable wanted) {
+        Draft draft = Draft.load(tenant, name);
+        TableMetadata base = draft.base();
+        draft.commit(
+                base,
+                Changes.checked(() -> base.buildReplacement(
+                        wanted.schema(), wanted.spec(), SortOrder.unsorted(), base.location(), wanted.properties())));
+        return new Redefinition(tenant, name, draft, false);
+    }
+
+    public Destination destination() {
+        return Destination.of(draft.current());
+    }
+
+    /** The head that it would replace. */
+    long baseSnapshotId() {
+        return draft.base().lastSequenceNumber();
+    }
+
+    /** Call it once. */
+    public Change.Builder commit(List<DataFile> files) {
+        AppendFiles append = draft.table().newFastAppend();
+        files.forEach(append::appendFile);
+        append.commit();
+        upload(draft.current().currentSnapshot());
+        List<MetadataUpdate> updates = new ArrayList<>(draft.current().changes());
+        if (creates) {
+            updates.addFirst(new MetadataUpdate.AssignUUID(draft.base().uuid()));
+        }
+        var requirements = creates
+                ? UpdateRequirements.forCreateTable(updates)
+                : UpdateRequirements.forReplaceTable(draft.base(), updates);
+        return Changes.post(tenant.route(name), new UpdateTableRequest(requirements, updates))
+                .setRows(TableWriter.rowsIn(files));
+    }
+
+    private void upload(Snapshot snapshot) {
+        Storage storage = Changes.storage(tenant, draft.base().uuid());
+        List<String> locations = new ArrayList<>(List.of(snapshot.manifestListLocation()));
+        snapshot.allManifests(draft.io()).forEach(manifest -> locations.add(manifest.path()));
+        for (String location : locations) {
+            try (InputStream content = draft.io().newInputFile(location).newStream()) {
+                storage.put(location, content.readAllBytes());
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+        }
+    }
+}
