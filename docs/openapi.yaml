@@ -1147,12 +1147,74 @@ paths:
   /admin/v1/cluster:
     get:
       tags: [admin]
-      summary: Read the state of nodes and shards
+      summary: Read the state of nodes and shards, with their lag and backlogs
       security: [{operator: []}]
       responses:
         '200':
           description: As this node sees it
           content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes:
+    post:
+      tags: [admin]
+      summary: Add a node, perhaps in place of another
+      security: [{operator: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewNode'}}}
+      responses:
+        '204': {description: It is a member and gets its share once it runs}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes/{node}:
+    parameters:
+      - $ref: '#/components/parameters/node'
+    delete:
+      tags: [admin]
+      summary: Drain a node, and then remove it for good
+      security: [{operator: []}]
+      responses:
+        '204': {description: It is leaving or has left}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes/{node}/drain:
+    parameters:
+      - $ref: '#/components/parameters/node'
+    post:
+      tags: [admin]
+      summary: Move everything off a node, and start no more queries on it
+      security: [{operator: []}]
+      responses:
+        '204': {description: It is draining}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes/{node}/resume:
+    parameters:
+      - $ref: '#/components/parameters/node'
+    post:
+      tags: [admin]
+      summary: Take back a drain, or a removal that has not ended
+      security: [{operator: []}]
+      responses:
+        '204': {description: It is active}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes/{node}/vouch:
+    parameters:
+      - $ref: '#/components/parameters/node'
+    post:
+      tags: [admin]
+      summary: Promise that a node's disk is no old copy. If it is one, acknowledged writes can be lost
+      security: [{operator: []}]
+      responses:
+        '204': {description: It waits for no peer}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/shards:
+    put:
+      tags: [admin]
+      summary: Add shards until there are this many
+      security: [{operator: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [count], properties: {count: {type: integer, minimum: 1, maximum: 4096}}}
+      responses:
+        '204': {description: They are being founded}
         default: {$ref: '#/components/responses/Error'}
   /admin/v1/check:
     get:
@@ -1202,6 +1264,7 @@ components:
       headers: {Retry-After: {description: Seconds to wait after a 429, schema: {type: integer}}}
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   parameters:
+    node: {name: node, in: path, required: true, schema: {type: string}}
     prefix:
       name: prefix
       in: path
@@ -1760,31 +1823,60 @@ components:
         slowdown: {type: integer, description: What a maintenance backlog divides the limits on commits by}
     Cluster:
       type: object
-      required: [map-version, nodes, root, shards]
+      required: [map-version, settled, moving-placement-groups, nodes, root, shards]
       additionalProperties: false
       properties:
         map-version: {type: integer}
+        settled: {type: boolean, description: 'Nothing is moving or about to, and every node is fit, drained or given up for dead'}
+        moving-placement-groups: {type: integer}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         root: {$ref: '#/components/schemas/Group'}
         shards: {type: array, items: {$ref: '#/components/schemas/Group'}}
     Node:
       type: object
-      required: [id, url, s3-url, roles, reachable]
+      required: [id, url, s3-url, zone, state, roles, reachable, silent-seconds, placement-groups, queries, figures]
       additionalProperties: false
       properties:
         id: {type: string}
         url: {type: string}
         s3-url: {type: string}
+        zone: {type: [string, 'null']}
+        state: {enum: [active, draining, drained, leaving]}
         roles: {type: array, items: {type: string}}
         reachable: {type: boolean}
+        silent-seconds: {type: integer}
+        placement-groups: {type: integer}
+        queries: {type: integer}
+        figures:
+          description: Sizes and backlogs, by the names of their metrics. Empty while the node is silent
+          type: object
+          additionalProperties: {type: number}
+    NewNode:
+      type: object
+      required: [id, url, s3-url, peer-address]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        url: {type: string}
+        s3-url: {type: string}
+        peer-address: {type: string}
+        roles: {type: array, items: {enum: [catalog, store, worker]}, description: All three by default}
+        zone: {type: string}
+        replaces: {type: string, description: A node to remove}
     Group:
       type: object
-      required: [id, leader, replicas, healthy]
+      required: [id, leader, replicas, moving-to, healthy, lag-entries, commands-per-second]
       additionalProperties: false
       properties:
         id: {type: integer}
         leader: {type: [string, 'null']}
         replicas: {type: array, items: {type: string}}
+        moving-to: {type: array, items: {type: string}, description: Empty unless the group is moving}
+        lag-entries:
+          description: By follower, how many committed entries it is not known to have
+          type: object
+          additionalProperties: {type: integer}
+        commands-per-second: {type: integer, description: Averaged over about two minutes}
         healthy: {type: boolean}
     Audit:
       type: object

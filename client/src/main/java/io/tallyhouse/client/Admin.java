@@ -1,6 +1,7 @@
 package io.tallyhouse.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.http.Resend;
@@ -8,7 +9,9 @@ import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
     private static final Route ADMIN = Route.ROOT.to("admin", "v1");
     private static final Route TENANTS = ADMIN.to("tenants");
+    private static final Route NODES = ADMIN.to("nodes");
     private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
 
     public record TenantStatus(String name, String state) {}
@@ -121,6 +125,45 @@ public final class Admin {
 
     public ClusterStatus cluster() {
         return Json.as(ClusterStatus.class, rest.get(ADMIN.to("cluster")));
+    }
+
+    /** @param replaces a node to remove, whose share this one takes */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public record NewNode(
+            String id,
+            URI url,
+            @JsonProperty("s3-url") URI s3Url,
+            String peerAddress,
+            List<String> roles,
+            @Nullable String zone,
+            @Nullable String replaces) {}
+
+    /** This and the other changes return once they are decided; {@link #cluster} shows how far they have come. */
+    public void addNode(NewNode node) {
+        rest.send("POST", NODES, node, Resend.FREELY);
+    }
+
+    public void drainNode(String id) {
+        rest.send("POST", NODES.to(id, "drain"), null, Resend.FREELY);
+    }
+
+    public void resumeNode(String id) {
+        rest.send("POST", NODES.to(id, "resume"), null, Resend.FREELY);
+    }
+
+    /** Drains it first. Its id cannot be used again. */
+    public void removeNode(String id) {
+        rest.send("DELETE", NODES.to(id), null, Resend.FREELY);
+    }
+
+    /** Promises that the node's disk is no old copy. If it is one, acknowledged writes can be lost. */
+    public void vouchFor(String id) {
+        rest.send("POST", NODES.to(id, "vouch"), null, Resend.FREELY);
+    }
+
+    /** Adds shards until there are this many. */
+    public void setShardCount(int count) {
+        rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.FREELY);
     }
 
     /** Audits the catalog against the store while it serves, reporting each problem when it is found. */

@@ -3,17 +3,54 @@ package io.tallyhouse.client;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's nodes and shards, as the node that answered sees them. */
-public record ClusterStatus(List<Node> nodes, List<Shard> shards) {
+/**
+ * The cluster's nodes and shards, as the node that answered sees them.
+ *
+ * @param settled nothing is moving or about to, and every node is fit, drained or given up for dead
+ */
+public record ClusterStatus(
+        boolean settled, int movingPlacementGroups, List<Node> nodes, Shard root, List<Shard> shards) {
+    /**
+     * @param state one of active, draining, drained and leaving
+     * @param figures sizes and backlogs, by the names of their metrics; none while the node is silent
+     */
     public record Node(
-            String id, URI url, @JsonProperty("s3-url") URI s3Url, boolean reachable, List<String> roles) {}
+            String id,
+            URI url,
+            @JsonProperty("s3-url") URI s3Url,
+            @Nullable String zone,
+            String state,
+            boolean reachable,
+            long silentSeconds,
+            List<String> roles,
+            int placementGroups,
+            int queries,
+            Map<String, Double> figures) {}
 
-    /** The leader and replicas are node ids. There is no leader during an election. */
-    public record Shard(int id, @Nullable String leader, List<String> replicas, boolean healthy) {}
+    /**
+     * Nodes are given by id. There is no leader during an election.
+     *
+     * @param movingTo empty unless the shard is moving
+     * @param lagEntries by follower, how many committed entries it is not known to have
+     */
+    public record Shard(
+            int id,
+            @Nullable String leader,
+            List<String> replicas,
+            List<String> movingTo,
+            boolean healthy,
+            Map<String, Long> lagEntries,
+            long commandsPerSecond) {}
 
     public boolean allHealthy() {
         return shards.stream().allMatch(Shard::healthy);
+    }
+
+    public Optional<Node> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findAny();
     }
 }

@@ -1,9 +1,10 @@
 package io.tallyhouse.cluster;
 
-import io.tallyhouse.cluster.ClusterStatus.GroupStatus;
-import io.tallyhouse.cluster.ClusterStatus.NodeStatus;
-import io.tallyhouse.cluster.wire.StoredMap;
-import io.tallyhouse.model.Futures;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MoreCollectors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.cluster.wire.Heartbeat;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
@@ -12,44 +13,59 @@ import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node's part in the cluster: it follows the map, hosts its replicas and keeps leaders spread. */
+/** One node's part in the cluster: it follows the map, hosts its replicas, and takes its turn at rebalancing. */
 public final class ClusterService implements Cluster, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterService.class);
-    private static final long ROUND_MS = 1_000;
+    private static final Duration ROUND = Duration.ofMillis(500);
+    private static final Duration SLOW_ROUND = Duration.ofSeconds(1);
 
-    private interface Round {
-        void run() throws IOException;
-    }
-
-    private final Transport transport;
-    private final Replicas replicas;
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("cluster").factory());
+    private final Liveness liveness = new Liveness();
+    private final CommandRates rates = new CommandRates();
+    private final String self;
     private final MapKeeper keeper;
-    private final ScheduledExecutorService rounds = Executors.newScheduledThreadPool(
-            2, Thread.ofVirtual().name("cluster").factory());
+    private final Root root;
+    private final Reconciler reconciler;
+    private final Conditions conditions;
+    private final Survey survey;
+    private volatile Optional<LocalParts> parts = Optional.empty();
 
-    private ClusterService(Transport transport, Replicas replicas, MapKeeper keeper) {
-        this.transport = transport;
-        this.replicas = replicas;
+    private ClusterService(
+            MapKeeper keeper,
+            Transport transport,
+            Groups groups,
+            Replicas replicas,
+            IntFunction<StateMachine> shardMachines,
+            Settings settings) {
+        this.self = transport.self();
         this.keeper = keeper;
+        this.root = new Root(groups, keeper, new Gossip(transport, keeper, liveness, threads));
+        this.reconciler = new Reconciler(
+                self,
+                replicas,
+                group -> group == Groups.ROOT ? new RootMachine() : rates.counting(group, shardMachines.apply(group)));
+        this.conditions = new Conditions(liveness, settings.get(ClusterSettings.REPLACE_AFTER));
+        this.survey = new Survey(transport, replicas, liveness, new Planner(conditions));
     }
 
     /**
-     * Returns at once if {@code directory} has a map. Otherwise it waits for the root group, founding the cluster if
-     * need be.
+     * Returns at once if {@code directory} has a map that names this node. Otherwise it waits for one, founding the
+     * cluster if need be. The map lacks this node if it has been removed.
      *
-     * @param configured the founding nodes, this one among them, at their present addresses
+     * @param configured this node and all the other founders, or any members, at their present addresses
      */
     public static ClusterService start(
             Path directory,
@@ -60,28 +76,24 @@ public final class ClusterService implements Cluster, AutoCloseable {
             IntFunction<StateMachine> shardMachines,
             Settings settings)
             throws IOException, InterruptedException {
-        Reconciler reconciler = new Reconciler(transport.self(), replicas, shardMachines);
-        MapFile file = new MapFile(directory.resolve("map"));
-        StoredMap stored = file.read().orElse(null);
-        if (stored == null) {
-            StoredMap proposal = Founding.firstMap(configured, settings);
-            reconciler.follow(Map.of(Groups.ROOT, List.copyOf(proposal.getRoot().getNodesList())));
-            stored = MapKeeper.found(groups, proposal);
-            file.write(stored);
+        MapKeeper keeper = new MapKeeper(new MapFile(directory.resolve("map")));
+        ClusterService service = new ClusterService(keeper, transport, groups, replicas, shardMachines, settings);
+        try {
+            service.root.gossip().serve(service::vouch);
+            new Joining(service.self, configured, service.root, service.reconciler, settings).await();
+            service.run(configured.stream()
+                    .filter(node -> node.id().equals(service.self))
+                    .collect(MoreCollectors.onlyElement()));
+            return service;
+        } catch (InterruptedException | RuntimeException problem) {
+            service.close();
+            throw problem;
         }
-        MapKeeper keeper = new MapKeeper(file, groups, stored);
-        ClusterNode self = find(transport.self(), configured);
-        if (!find(self.id(), keeper.map().nodes()).roles().equals(self.roles())) {
-            throw new IllegalArgumentException("node %s cannot change its roles, which are %s"
-                    .formatted(self.id(), find(self.id(), keeper.map().nodes()).roles()));
-        }
-        keeper.watch(_ -> reconciler.follow(StoredMaps.groups(keeper.stored())));
+    }
 
-        ClusterService service = new ClusterService(transport, replicas, keeper);
-        LeaderBalancer balancer = new LeaderBalancer(self.id(), groups, replicas);
-        service.repeat(() -> keeper.refresh(StoredMaps.toStored(self)));
-        service.repeat(() -> balancer.runRound(StoredMaps.groups(keeper.stored())));
-        return service;
+    /** Until this is called, the node tells the others that it is not fit. */
+    public void attach(LocalParts local) {
+        parts = Optional.of(local);
     }
 
     @Override
@@ -94,60 +106,93 @@ public final class ClusterService implements Cluster, AutoCloseable {
         keeper.watch(listener);
     }
 
-    /** Asks every group's leader at once, and blocks until each has answered or timed out. */
-    public ClusterStatus status() {
-        ClusterMap map = map();
-        List<CompletableFuture<GroupStatus>> asked = StoredMaps.groups(keeper.stored()).entrySet().stream()
-                .map(group -> statusOf(group.getKey(), group.getValue()))
-                .toList();
-        List<GroupStatus> groups = asked.stream().map(Futures::await).toList();
-        List<NodeStatus> nodes = map.nodes().stream()
-                .map(node -> new NodeStatus(node, transport.isConnected(node.id())))
-                .toList();
-        return new ClusterStatus(map.version(), nodes, groups.getFirst(), groups.subList(1, groups.size()));
+    /** Asks the root group, and so fails while that is down. */
+    public ClusterMap latestMap() {
+        return root.latest().toMap();
     }
 
-    /** Passes an operator's word for this node's disk to each replica on it; see {@link Replicas#vouch}. */
+    public boolean wasRemoved(String node) {
+        return keeper.topology().removed().contains(node);
+    }
+
+    public ClusterAdmin admin() {
+        return new Membership(root, conditions);
+    }
+
+    /** Asks every group's leader at once, and blocks until each has answered or timed out. */
+    public ClusterStatus status() {
+        return survey.of(keeper.topology());
+    }
+
+    /** Passes an operator's word for this node's disk to the store and to each replica. */
     public void vouch() {
-        StoredMaps.groups(keeper.stored()).forEach((group, members) -> {
-            if (members.contains(transport.self())) {
-                Futures.await(replicas.vouch(group));
-            }
-        });
+        parts.orElseThrow(() -> Failure.UNAVAILABLE.because(self + " is starting"))
+                .vouch();
+        reconciler.vouch();
     }
 
     @Override
     public void close() {
-        rounds.shutdownNow();
+        threads.shutdownNow();
     }
 
-    private CompletableFuture<GroupStatus> statusOf(int group, List<String> members) {
-        return replicas.status(group)
-                .thenApply(status -> status.map(
-                                known -> new GroupStatus(group, Optional.of(known.leader()), members, known.healthy()))
-                        .orElseGet(() -> new GroupStatus(group, Optional.empty(), members, false)));
+    private void run(ClusterNode configured) {
+        Set<Role> roles = map().node(self).orElse(configured).roles();
+        if (!roles.equals(configured.roles())) {
+            throw new IllegalArgumentException("node %s cannot change its roles, which are %s".formatted(self, roles));
+        }
+        watch(_ ->
+                reconciler.follow(keeper.topology().groups(), keeper.topology().openShards()));
+        LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas());
+        repeat(ROUND, this::beat);
+        repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
+        repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
+        repeat(SLOW_ROUND, reconciler::retireUnwanted);
+        repeat(SLOW_ROUND, () -> announce(configured));
     }
 
-    private void repeat(Round round) {
-        Runnable guarded = () -> {
-            try {
-                round.run();
-            } catch (RequestException unavailable) {
-                LOG.debug("Trying again next round: {}", unavailable.getMessage());
-            } catch (IOException | RuntimeException problem) {
-                if (!rounds.isShutdown()) {
-                    LOG.warn("A round of cluster upkeep failed", problem);
+    private void beat() {
+        ClusterMap map = map();
+        List<String> members = Lists.transform(map.nodes(), ClusterNode::id);
+        liveness.listened(ROUND, members);
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setMapVersion(map.version())
+                .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere()));
+        parts.ifPresent(local -> heartbeat
+                .setFit(local.isFit())
+                .setWork(local.work())
+                .putAllCompletePlacementGroups(local.completePlacementGroups())
+                .putAllFigures(local.figures()));
+        for (String node : members) {
+            var _ = root.gossip().beat(node, heartbeat.build());
+        }
+    }
+
+    /** Tells the root group this node's addresses and zone, if it has them wrong. */
+    private void announce(ClusterNode configured) {
+        UnaryOperator<Topology> corrected = topology -> topology.node(self)
+                .map(known -> topology.with(configured.in(known.state())))
+                .orElse(topology);
+        Topology known = keeper.topology();
+        if (!corrected.apply(known).equals(known)) {
+            root.change(corrected);
+        }
+    }
+
+    private void repeat(Duration pause, Runnable round) {
+        threads.execute(() -> {
+            while (!threads.isShutdown()) {
+                try {
+                    round.run();
+                } catch (RequestException unavailable) {
+                    LOG.debug("Trying again next round: {}", unavailable.getMessage());
+                } catch (RuntimeException problem) {
+                    if (!threads.isShutdown()) {
+                        LOG.warn("A round of cluster upkeep failed", problem);
+                    }
                 }
+                Uninterruptibles.sleepUninterruptibly(pause);
             }
-        };
-        var _ = rounds.scheduleWithFixedDelay(guarded, 0, ROUND_MS, TimeUnit.MILLISECONDS);
-    }
-
-    private static ClusterNode find(String id, List<ClusterNode> nodes) {
-        return nodes.stream()
-                .filter(node -> node.id().equals(id))
-                .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("node %s is not a member of this cluster, which has %s"
-                        .formatted(id, nodes.stream().map(ClusterNode::id).toList())));
+        });
     }
 }

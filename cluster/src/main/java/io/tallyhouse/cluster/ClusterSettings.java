@@ -1,15 +1,29 @@
 package io.tallyhouse.cluster;
 
 import io.tallyhouse.model.Setting;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
-/** Options of the root group. They count only when a cluster is founded. */
+/** Options of the root group. */
 public final class ClusterSettings {
-    public static final Setting<Integer> SHARDS =
-            Setting.count("cluster.shards", 24, "Catalog shards that a new cluster starts with.");
+    private static final String AUTOMATIC = "auto";
+
+    public static final Setting<Optional<Integer>> SHARDS = new Setting<>(
+            "cluster.shards",
+            AUTOMATIC,
+            "Catalog shards that a new cluster starts with; auto is 8 for each catalog node, and at least 24.",
+            text -> text.equals(AUTOMATIC)
+                    ? Optional.empty()
+                    : Optional.of(Integer.valueOf(text)).map(Founding::checkedCount));
+
     public static final Setting<Integer> PLACEMENT_GROUPS = Setting.count(
-            "cluster.placement-groups", 72, "Groups that a new cluster's objects are hashed into; never changes.");
-    public static final List<Setting<?>> ALL = List.of(SHARDS, PLACEMENT_GROUPS);
+            "cluster.placement-groups", 216, "Groups that a new cluster's objects are hashed into; never changes.");
+
+    public static final Setting<Duration> REPLACE_AFTER = Setting.seconds(
+            "cluster.replace-after-seconds", 600, "Silence after which what a node holds is rebuilt on the others.");
+
+    public static final List<Setting<?>> ALL = List.of(SHARDS, PLACEMENT_GROUPS, REPLACE_AFTER);
 
     private ClusterSettings() {}
 }

@@ -1,19 +1,49 @@
 package io.tallyhouse.cluster;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** The cluster as one node sees it at one moment, for operators. */
-public record ClusterStatus(long mapVersion, List<NodeStatus> nodes, GroupStatus root, List<GroupStatus> shards) {
-    /** @param reachable from the node that was asked */
-    public record NodeStatus(ClusterNode node, boolean reachable) {}
+/**
+ * The cluster as one node sees it at one moment, for operators.
+ *
+ * @param settled nothing is moving or about to, and every node is fit, drained or given up for dead
+ */
+public record ClusterStatus(
+        long mapVersion,
+        boolean settled,
+        List<NodeStatus> nodes,
+        GroupStatus root,
+        List<GroupStatus> shards,
+        int movingPlacementGroups) {
+    /**
+     * @param reachable from the node that was asked
+     * @param drained it is not active, holds nothing and runs no queries
+     * @param silence since its last heartbeat
+     * @param figures its sizes and backlogs; none while it is silent
+     */
+    public record NodeStatus(
+            ClusterNode node,
+            boolean reachable,
+            boolean drained,
+            Duration silence,
+            int placementGroups,
+            int queries,
+            Map<String, Double> figures) {}
 
     /**
      * @param leader empty if none answered
-     * @param replicas node ids
      * @param healthy it has a leader, and every replica answers and is nearly caught up
+     * @param lagEntries by follower, how many committed entries it is not known to have
      */
-    public record GroupStatus(int id, Optional<String> leader, List<String> replicas, boolean healthy) {}
+    public record GroupStatus(
+            int id,
+            Optional<String> leader,
+            Assignment replicas,
+            boolean healthy,
+            Map<String, Long> lagEntries,
+            double commandsPerSecond) {}
 
     public ClusterStatus {
         nodes = List.copyOf(nodes);

@@ -6,7 +6,6 @@ import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.Replicas;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,10 +29,13 @@ final class LeaderBalancer {
     }
 
     /** A group must be healthy in two rounds running, so that a node that keeps crashing is given nothing to lead. */
-    void runRound(Map<Integer, List<String>> members) {
+    void runRound(List<Assignment> assignments) {
         Set<Integer> ready = new HashSet<>();
         for (int group : groups.ledHere()) {
-            String preferred = members.getOrDefault(group, List.of(self)).getFirst();
+            String preferred =
+                    group < assignments.size() && !assignments.get(group).isMoving()
+                            ? assignments.get(group).members().getFirst()
+                            : self;
             try {
                 if (!preferred.equals(self) && isHealthy(group)) {
                     ready.add(group);

@@ -2,7 +2,6 @@ package io.tallyhouse.cluster;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.cluster.wire.StoredMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +14,8 @@ record MapFile(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
     private static final int CHECKSUM_BYTES = 4;
 
-    /** Empty if it is missing or damaged, since the root group can supply it again. */
-    Optional<StoredMap> read() throws IOException {
+    /** Empty if it is missing or damaged, since any other node can supply it again. */
+    Optional<Topology> read() throws IOException {
         if (!Files.exists(path)) {
             return Optional.empty();
         }
@@ -28,8 +27,8 @@ record MapFile(Path path) {
         return Optional.of(StoredMaps.parse(bytes.substring(CHECKSUM_BYTES)));
     }
 
-    void write(StoredMap map) throws IOException {
-        ByteString bytes = map.toByteString();
+    void write(Topology topology) throws IOException {
+        ByteString bytes = StoredMaps.toStored(topology).toByteString();
         DurableFiles.replace(path, checksum(bytes).concat(bytes).toByteArray());
     }
 

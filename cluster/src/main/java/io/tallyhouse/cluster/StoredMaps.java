@@ -1,73 +1,105 @@
 package io.tallyhouse.cluster;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tallyhouse.cluster.wire.Members;
+import com.google.protobuf.Parser;
+import io.tallyhouse.cluster.wire.StoredAssignment;
 import io.tallyhouse.cluster.wire.StoredMap;
 import io.tallyhouse.cluster.wire.StoredNode;
-import io.tallyhouse.replication.Groups;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.Iterator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Converts between the cluster map and its stored form. */
+/** Converts between the root group's state and its stored form. */
 final class StoredMaps {
-    static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 1;
 
     private StoredMaps() {}
 
-    static StoredMap parse(ByteString bytes) {
+    static Topology parse(ByteString bytes) {
+        StoredMap map = parse(StoredMap.parser(), bytes);
+        if (map.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalArgumentException("the cluster map has format %d; this release reads format %d"
+                    .formatted(map.getFormatVersion(), FORMAT_VERSION));
+        }
+        return new Topology(
+                map.getVersion(),
+                Lists.transform(map.getNodesList(), StoredMaps::toNode),
+                Lists.transform(map.getGroupsList(), StoredMaps::toAssignment),
+                map.getOpenShards(),
+                Lists.transform(map.getPlacementGroupsList(), StoredMaps::toAssignment),
+                map.getRemovedNodesList());
+    }
+
+    /** Only members write and send these bytes, so a failure means damage. */
+    static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
-            StoredMap map = StoredMap.parseFrom(bytes);
-            if (map.getFormatVersion() != FORMAT_VERSION) {
-                throw new IllegalStateException("the cluster map has the unknown format " + map.getFormatVersion());
-            }
-            return map;
+            return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException damaged) {
             throw new UncheckedIOException(damaged);
         }
     }
 
-    /** The members of every replicated group, the root included. */
-    static SortedMap<Integer, List<String>> groups(StoredMap map) {
-        SortedMap<Integer, List<String>> groups = new TreeMap<>();
-        groups.put(Groups.ROOT, ids(map.getRoot()));
-        map.getShardsList().forEach(members -> groups.put(groups.size(), ids(members)));
-        return groups;
+    static StoredMap toStored(Topology topology) {
+        return StoredMap.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setVersion(topology.version())
+                .addAllNodes(Lists.transform(topology.nodes(), StoredMaps::toStored))
+                .addAllGroups(Lists.transform(topology.groups(), StoredMaps::toStored))
+                .setOpenShards(topology.openShards())
+                .addAllPlacementGroups(Lists.transform(topology.placementGroups(), StoredMaps::toStored))
+                .addAllRemovedNodes(topology.removed())
+                .build();
     }
 
-    static ClusterMap toMap(StoredMap map) {
-        return new ClusterMap(
-                map.getVersion(),
-                map.getNodesList().stream().map(StoredMaps::toNode).toList(),
-                groups(map).tailMap(Groups.ROOT + 1),
-                map.getPlacementGroupsList().stream().map(StoredMaps::ids).toList());
-    }
-
-    static StoredNode toStored(ClusterNode node) {
+    private static StoredNode toStored(ClusterNode node) {
         return StoredNode.newBuilder()
                 .setId(node.id())
                 .addAllRoles(node.roles().stream().sorted().map(Role::name).toList())
                 .setPeerAddress(node.peerAddress())
                 .setUrl(node.url().toString())
                 .setS3Url(node.s3Url().toString())
+                .setZone(node.zone())
+                .setState(node.state().name())
                 .build();
     }
 
     private static ClusterNode toNode(StoredNode node) {
         return new ClusterNode(
                 node.getId(),
-                node.getRolesList().stream().map(Role::valueOf).collect(toSet()),
+                node.getRolesList().stream().map(Role::valueOf).collect(Collectors.toSet()),
                 node.getPeerAddress(),
                 URI.create(node.getUrl()),
-                URI.create(node.getS3Url()));
+                URI.create(node.getS3Url()),
+                node.getZone(),
+                ClusterNode.State.valueOf(node.getState()));
     }
 
-    private static List<String> ids(Members members) {
-        return List.copyOf(members.getNodesList());
+    private static StoredAssignment toStored(Assignment group) {
+        return StoredAssignment.newBuilder()
+                .addAllMembers(group.members())
+                .addAllTarget(group.isMoving() ? group.target() : List.of())
+                .setEpoch(group.epoch())
+                .addAllJoinedIn(Lists.transform(
+                        group.everyone(),
+                        node -> requireNonNull(group.joinedIn().get(node))))
+                .build();
+    }
+
+    private static Assignment toAssignment(StoredAssignment group) {
+        List<String> members = group.getMembersList();
+        List<String> target = group.getTargetCount() == 0 ? members : group.getTargetList();
+        Iterator<Long> versions = group.getJoinedInList().iterator();
+        Set<String> everyone = ImmutableSet.copyOf(Iterables.concat(members, target));
+        return new Assignment(members, target, group.getEpoch(), Maps.toMap(everyone, _ -> versions.next()));
     }
 }

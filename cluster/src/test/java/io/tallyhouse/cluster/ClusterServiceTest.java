@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -126,6 +128,49 @@ class ClusterServiceTest {
         assertThat(seen.getLast().nodes())
                 .extracting(ClusterNode::peerAddress)
                 .containsExactly("n1:7000", "n2:7000", "n3:9000");
+    }
+
+    @Test
+    void nodesThatKnowOfAClusterWaitToBeAddedAndFoundNoOther() throws Exception {
+        start("n1", "n2", "n3");
+        ClusterAdmin admin = clusters.get("n1").admin();
+        List<ClusterNode> newcomers = Stream.of("a1", "a2", "a3")
+                .map(id -> Nodes.node(id, 7000, Set.of(Role.values())))
+                .toList();
+        configured = Stream.concat(newcomers.stream(), Stream.of(configured.getLast()))
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> joined = threads.submit(() -> {
+                start("a1", "a2", "a3");
+                return null;
+            });
+            await().during(Duration.ofSeconds(2)).until(() -> clusters.size() == 3);
+            newcomers.forEach(node -> admin.add(node, Optional.empty()));
+            joined.get();
+        }
+        await().atMost(PATIENCE).until(() -> clusters.get("a1").map().nodes().size() == 6);
+    }
+
+    @Test
+    void anOperatorsMistakesAreRefused() throws Exception {
+        start("n1", "n2", "n3");
+        ClusterAdmin admin = clusters.get("n2").admin();
+        ClusterNode first = configured.getFirst();
+
+        admin.add(first, Optional.empty());
+        assertThatThrownBy(() -> admin.add(Nodes.node("n1", 1, first.roles()), Optional.empty()))
+                .hasMessageContaining("has the id");
+        assertThatThrownBy(() -> admin.add(
+                        new ClusterNode("n4", first.roles(), "n4:1", first.url(), first.s3Url()), Optional.empty()))
+                .hasMessageContaining("one of these addresses");
+        assertThatThrownBy(() -> admin.add(Nodes.node("w", 1, Set.of(Role.WORKER)), Optional.of("n1")))
+                .hasMessageContaining("fewer than 3");
+        assertThatThrownBy(() -> admin.setState("n1", ClusterNode.State.DRAINING))
+                .hasMessageContaining("add one first");
+        assertThatThrownBy(() -> admin.setState("n9", ClusterNode.State.LEAVING))
+                .hasMessageContaining("no node n9");
+        assertThatThrownBy(() -> admin.setShardCount(5)).hasMessageContaining("none can be removed");
+        assertThat(clusters.get("n2").latestMap().version()).isOne();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.model.Settings;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,16 +17,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FoundingTest {
     private static ClusterMap found(List<ClusterNode> nodes) {
-        return StoredMaps.toMap(Founding.firstMap(nodes, Settings.DEFAULTS));
+        return Founding.firstMap(nodes, Settings.DEFAULTS).toMap();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 9})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 9, 27})
     void replicasAreOnDifferentNodesAndLeadersAreEven(int size) {
         ClusterMap map = found(Nodes.numbered(size, 1));
-        assertThat(map.nodes()).isEqualTo(Nodes.numbered(size, 1));
-        assertThat(map.shards()).hasSize(24).containsKeys(1, 24);
-        for (Collection<List<String>> groups : List.of(map.shards().values(), map.placementGroups())) {
+        assertThat(map.nodes()).containsExactlyInAnyOrderElementsOf(Nodes.numbered(size, 1));
+        assertThat(map.shards()).hasSize(Math.max(24, 8 * size)).containsKeys(1, 24);
+        for (Collection<List<String>> groups :
+                List.of(map.shards().values(), Lists.transform(map.placementGroups(), Assignment::members))) {
             assertThat(groups)
                     .allSatisfy(members -> assertThat(Set.copyOf(members)).hasSize(Math.min(3, size)));
             Collection<Long> led = groups.stream()
@@ -47,7 +49,7 @@ class FoundingTest {
         ClusterNode worker = Nodes.node("w", 1, Set.of(Role.WORKER));
         ClusterMap map = found(List.of(catalog, worker, Nodes.node("s", 1, Set.of(Role.STORE))));
         assertThat(map.shards().values()).containsOnly(List.of("c"));
-        assertThat(map.placementGroups()).containsOnly(List.of("s"));
+        assertThat(map.placementGroups()).map(Assignment::members).containsOnly(List.of("s"));
 
         assertThatThrownBy(() -> found(List.of(catalog, worker))).hasMessageContaining("role STORE");
     }

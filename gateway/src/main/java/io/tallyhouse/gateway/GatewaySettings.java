@@ -1,8 +1,10 @@
 package io.tallyhouse.gateway;
 
 import io.tallyhouse.model.Setting;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The options of the HTTP front. */
 public final class GatewaySettings {
@@ -21,8 +23,21 @@ public final class GatewaySettings {
     public static final Setting<Duration> TOKEN_LIFETIME =
             Setting.seconds("token.seconds", 3600, "How long an access token lasts.");
 
+    public static final Setting<Optional<URI>> BALANCED_S3_URL = new Setting<>(
+            "balancer.s3-url",
+            "",
+            "A load balancer in front of the nodes' S3 ports, which clients are then given in place of those.",
+            text -> Optional.of(text).filter(given -> !given.isEmpty()).map(GatewaySettings::origin));
+
     public static final List<Setting<?>> ALL =
-            List.of(MAX_BODY_BYTES, BUFFER_BYTES, IDLE, MAX_CONNECTIONS, TOKEN_LIFETIME);
+            List.of(BALANCED_S3_URL, MAX_BODY_BYTES, BUFFER_BYTES, IDLE, MAX_CONNECTIONS, TOKEN_LIFETIME);
 
     private GatewaySettings() {}
+
+    private static URI origin(String text) {
+        if (!text.matches("https?://[^/?#@,]+") || URI.create(text).getHost() == null) {
+            throw new IllegalArgumentException("expected a scheme, a host and perhaps a port");
+        }
+        return URI.create(text);
+    }
 }

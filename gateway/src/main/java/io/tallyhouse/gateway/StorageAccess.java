@@ -3,6 +3,7 @@ package io.tallyhouse.gateway;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.Role;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.model.TableId;
@@ -10,18 +11,21 @@ import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
+import java.net.URI;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Vends S3 credentials in Iceberg's forms.
  *
  * @param nodeId this node, whose own S3 front it prefers: a client that reached the one can reach the other
+ * @param balancer an address for all the fronts, which outlives any of them
  */
-public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nodeId) {
+public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nodeId, Optional<URI> balancer) {
     /** Credentials for one table's location, as the properties of an Iceberg {@code FileIO}. */
     public record Grant(TableId table, Map<String, String> config) {
         /** The value of a reply's {@code storage-credentials}. */
@@ -62,7 +66,7 @@ public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nod
         config.put(
                 "s3.session-token-expires-at-ms",
                 Long.toString(credentials.expiresAt().toEpochMilli()));
-        List<String> endpoints = endpoints();
+        List<String> endpoints = balancer.map(url -> List.of(url.toString())).orElseGet(this::endpoints);
         config.put("s3.endpoint", endpoints.getFirst());
         config.put("tallyhouse.s3-endpoints", String.join(",", endpoints));
         config.put("s3.path-style-access", "true");
@@ -75,7 +79,8 @@ public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nod
     private List<String> endpoints() {
         return cluster.map().nodes().stream()
                 .filter(node -> node.roles().contains(Role.STORE))
-                .sorted(Comparator.comparing(node -> !node.id().equals(nodeId)))
+                .sorted(Comparator.<ClusterNode, Boolean>comparing(node -> !node.isActive())
+                        .thenComparing(node -> !node.id().equals(nodeId)))
                 .map(node -> node.s3Url().toString())
                 .toList();
     }

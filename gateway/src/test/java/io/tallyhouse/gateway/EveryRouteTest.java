@@ -9,6 +9,7 @@ import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.gateway.routes.EventRoutes;
+import io.tallyhouse.gateway.routes.MembershipRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
@@ -30,6 +31,7 @@ class EveryRouteTest {
             (backend, store) -> List.of(
                     new EventRoutes(backend, new NoEvents(backend)),
                     new AuditRoutes(_ -> Map.of()),
+                    new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS))));
     private final TestTenant victim = gateway.tenant("victim");
     private final TestTenant intruder = gateway.tenant("intruder");

@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterMap;
 import io.tallyhouse.cluster.ClusterNode;
@@ -7,6 +8,7 @@ import io.tallyhouse.cluster.ClusterStatus;
 import io.tallyhouse.cluster.Role;
 import io.tallyhouse.replication.MemoryGroups;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,11 +35,15 @@ final class OneNodeCluster implements Cluster {
     }
 
     ClusterStatus status() {
-        List<String> replicas = List.of(NODE.id());
+        Assignment replicas = Assignment.founded(List.of(NODE.id()), 1);
         return new ClusterStatus(
                 1,
-                List.of(new ClusterStatus.NodeStatus(NODE, true)),
-                new ClusterStatus.GroupStatus(0, Optional.empty(), replicas, false),
-                List.of(new ClusterStatus.GroupStatus(1, Optional.of(NODE.id()), replicas, true)));
+                true,
+                List.of(new ClusterStatus.NodeStatus(
+                        NODE, true, false, Duration.ZERO, 1, 0, Map.of("store.objects", 2.0))),
+                new ClusterStatus.GroupStatus(0, Optional.empty(), replicas, false, Map.of(), 0),
+                List.of(new ClusterStatus.GroupStatus(
+                        1, Optional.of(NODE.id()), replicas, true, Map.of("other", 3L), 5)),
+                0);
     }
 }

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -80,7 +81,7 @@ public final class TestGateway implements AutoCloseable {
         backend = new Backend(
                 tables.catalog(),
                 home,
-                new StorageAccess(issuer, cluster, MemoryGroups.NODE),
+                new StorageAccess(issuer, cluster, MemoryGroups.NODE, Optional.empty()),
                 () -> Instant.now().plusMillis(advancedMs.get()),
                 admission);
         TenantPermits permits = new TenantPermits(home.tenants(), backend.clock(), System::nanoTime);

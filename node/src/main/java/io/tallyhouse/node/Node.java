@@ -14,15 +14,18 @@ import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.ClusterService;
+import io.tallyhouse.cluster.DurableFiles;
 import io.tallyhouse.cluster.Role;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.gateway.LimitFeed;
 import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.gateway.routes.EventRoutes;
+import io.tallyhouse.gateway.routes.MembershipRoutes;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.iceberg.IcebergService;
@@ -30,6 +33,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.node.config.Members;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.PortRange;
 import io.tallyhouse.query.service.Queries;
@@ -48,6 +52,9 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +67,8 @@ final class Node implements AutoCloseable {
     private final InstantSource clock = InstantSource.system();
     private final Closer started = Closer.create();
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
+
+    private final CountDownLatch removed = new CountDownLatch(1);
 
     Node(NodeConfig config) {
         this.config = config;
@@ -77,7 +86,8 @@ final class Node implements AutoCloseable {
         NodeSecurity secrets = own(new NodeSecurity(config));
         NettyTransport transport =
                 own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls()));
-        transport.setPeers(peerAddresses(List.of()));
+
+        transport.setPeers(peerAddresses(List.of(), _ -> false));
         ReplicationService replication =
                 own(ReplicationService.start(directory.part("replicas"), transport, settings, metrics));
         ClusterService cluster = own(ClusterService.start(
@@ -88,19 +98,38 @@ final class Node implements AutoCloseable {
                 replication.replicas(),
                 _ -> new ShardMachine(new TableMachine(), new HomeMachine()),
                 settings));
-        cluster.watch(map -> transport.setPeers(peerAddresses(map.nodes())));
+        cluster.watch(map -> {
+            if (cluster.wasRemoved(id)) {
+                removed.countDown();
+            } else {
+                transport.setPeers(peerAddresses(map.nodes(), cluster::wasRemoved));
+            }
+        });
+        if (cluster.wasRemoved(id)) {
+            return;
+        }
         StoreService store =
                 own(StoreService.start(directory.part("store"), transport, cluster, settings, clock, metrics));
+        serve(cluster, replication.groups(), store, transport, secrets);
         if (vouched) {
-            store.vouch();
             cluster.vouch();
         }
-        serve(cluster, replication.groups(), store, transport, secrets);
+
         LOG.info(
                 "Node {} serves the catalog at {} and the store at {}",
                 id,
                 config.self().url(),
                 config.self().s3Url());
+    }
+
+    /** Returns only if an operator has removed this node from the cluster. */
+    void awaitRemoval() throws IOException, InterruptedException {
+        removed.await();
+        DurableFiles.replace(config.removalMarker(), new byte[0]);
+        LOG.info(
+                "Node {} has been removed from the cluster; {} can be deleted",
+                config.self().id(),
+                config.directory());
     }
 
     /** Every node answers every route, whatever it holds, so clients need not know the roles. */
@@ -111,8 +140,7 @@ final class Node implements AutoCloseable {
         Pulse pulse = own(new Pulse(admission));
         Groups groups = admission.sharing(direct);
         ObjectStore objects = store.objects();
-        TableShards shards =
-                new TableShards(groups, () -> cluster.map().shards().size(), objects, settings);
+        TableShards shards = new TableShards(groups, new MappedShards(cluster), objects, settings);
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(
                 groups,
@@ -150,21 +178,29 @@ final class Node implements AutoCloseable {
                 metrics));
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
         Queries queries = own(new Queries(new QueryLedger(groups), objects, settings));
+        cluster.attach(new NodeParts(store, queries::runningHere, metrics, config.directory()));
         Backend backend = new Backend(
                 catalog,
                 home,
-                new StorageAccess(credentials, cluster, config.self().id()),
+                new StorageAccess(
+                        credentials, cluster, config.self().id(), settings.get(GatewaySettings.BALANCED_S3_URL)),
                 clock,
                 admission);
+        BooleanSupplier ready = () -> store.isCaughtUp()
+                && cluster.map()
+                        .node(config.self().id())
+                        .filter(ClusterNode::isActive)
+                        .isPresent();
         own(Gateway.start(
                 config.httpListenAddress(),
                 backend,
-                new NodeView(cluster, groups, store::isCaughtUp, cluster::status, metrics::scrape),
+                new NodeView(cluster, groups, ready, cluster::status, metrics::scrape),
                 security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest),
                         new QueryRoutes(backend, queries, new Paging(config.secret())),
+                        new MembershipRoutes(cluster.admin(), Members::parse),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page)),
                 settings,
                 metrics));
@@ -176,10 +212,11 @@ final class Node implements AutoCloseable {
     }
 
     /** The configuration wins over the map, so that nodes that have all moved can still find each other. */
-    private Map<String, String> peerAddresses(List<ClusterNode> mapped) {
+    private Map<String, String> peerAddresses(List<ClusterNode> mapped, Predicate<String> gone) {
         Map<String, String> addresses = new HashMap<>();
         mapped.forEach(node -> addresses.put(node.id(), node.peerAddress()));
         config.members().forEach(node -> addresses.put(node.id(), node.peerAddress()));
+        addresses.keySet().removeIf(gone);
         return addresses;
     }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Run one node in the foreground, until SIGTERM or Ctrl-C.")
+@Command(name = "node", description = "Run one node in the foreground, until SIGTERM, Ctrl-C or its removal.")
 final class NodeCommand implements Subcommand {
     private static final Duration STOP_LIMIT = Duration.ofSeconds(20);
 
@@ -55,7 +55,8 @@ final class NodeCommand implements Subcommand {
         }
         try (Node node = new Node(config)) {
             node.start(vouch);
-            Thread.sleep(Long.MAX_VALUE);
+            node.awaitRemoval();
+            exitCode = 0;
         } catch (InterruptedException told) {
             if (told.getSuppressed().length > 0) {
                 log.error("Stopped, but not cleanly", told);

@@ -1,6 +1,7 @@
 package io.tallyhouse.replication;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,8 +11,15 @@ public interface Replicas {
      * A group as its leader sees it.
      *
      * @param healthy every voter answers, is done recovering, and is nearly caught up
+     * @param lagEntries by follower, how many committed entries it is not known to have
      */
-    record Status(String leader, List<String> voters, List<String> learners, long commitIndex, boolean healthy) {}
+    record Status(
+            String leader,
+            List<String> voters,
+            List<String> learners,
+            long commitIndex,
+            boolean healthy,
+            Map<String, Long> lagEntries) {}
 
     /**
      * Starts this node's replica, from its disk if it has one. With no rows on disk it founds the group only if the

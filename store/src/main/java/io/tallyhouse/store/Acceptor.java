@@ -11,6 +11,7 @@ import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A holder's side of Paxos. Promises stay in memory, so a put costs one sync and not two: the disk has only a ceiling
@@ -40,6 +41,11 @@ final class Acceptor {
     synchronized void raiseFloor(long ballot) {
         ballots.observe(ballot);
         floor = Math.max(floor, ballot);
+    }
+
+    /** Completes once every vote that was admitted before the call is on disk. */
+    synchronized CompletableFuture<DiskState> afterAdmittedVotes() {
+        return disk.writer().flush();
     }
 
     /** This node's synced votes, without leaving the calling thread if memory can tell. */
@@ -78,7 +84,8 @@ final class Acceptor {
         return diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
     }
 
-    CompletableFuture<Response> accept(Accept accept) {
+    /** @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing */
+    CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit) {
         List<Proposal> proposals =
                 accept.getProposalsList().stream().map(this::checked).toList();
         List<String> keys = Lists.transform(proposals, Proposal::getKey);
@@ -86,6 +93,7 @@ final class Acceptor {
         Response.Builder response = Response.newBuilder();
         CompletableFuture<DiskState> synced;
         synchronized (this) {
+            admit.accept(keys);
             keys.forEach(key -> response.addGranted(ballot > floor && ballot >= promised(key)));
             promise(keys, ballot);
             unsyncedKeys.addAll(keys);

@@ -3,14 +3,15 @@ package io.tallyhouse.store;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** How far each partner has followed this node's feed. A tombstone that all of them have passed can go. */
 final class Acknowledgements {
-    private final Set<String> partners;
+    private final Supplier<Set<String>> partners;
     private final Map<String, Long> cursors = new HashMap<>();
     private final Map<String, Long> fences = new HashMap<>();
 
-    Acknowledgements(Set<String> partners) {
+    Acknowledgements(Supplier<Set<String>> partners) {
         this.partners = partners;
     }
 
@@ -32,6 +33,6 @@ final class Acknowledgements {
     }
 
     synchronized long ofAll() {
-        return partners.stream().mapToLong(this::of).min().orElse(Long.MAX_VALUE);
+        return partners.get().stream().mapToLong(this::of).min().orElse(Long.MAX_VALUE);
     }
 }

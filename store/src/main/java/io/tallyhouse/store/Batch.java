@@ -9,6 +9,7 @@ import io.tallyhouse.store.format.Location;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Tenures;
 import io.tallyhouse.store.format.Vote;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Changes that are synced together. It keeps the index's queues and totals in step with the rows. */
@@ -35,6 +37,7 @@ final class Batch {
     private final List<Database.Edit> edits = new ArrayList<>();
     private final Map<Long, Long> liveBytesByPack = new HashMap<>();
     private final List<Long> claimedUploads = new ArrayList<>();
+    private Tenures tenures;
 
     Batch(Index index, Packs packs, LargeFiles files, BallotClock ballots, long nowMs) {
         this.index = index;
@@ -43,6 +46,13 @@ final class Batch {
         this.ballots = ballots;
         this.nowMs = nowMs;
         this.state = index.state().toBuilder();
+        this.tenures = index.tenures();
+    }
+
+    void changeTenures(Consumer<Tenures.Builder> change) {
+        Tenures.Builder changed = tenures.toBuilder();
+        change.accept(changed);
+        tenures = changed.build();
     }
 
     DiskState.Builder state() {
@@ -126,7 +136,7 @@ final class Batch {
         liveBytesByPack.forEach(
                 (pack, bytes) -> edit(Section.PACK_USE.key(pack), bytes > 0, () -> Longs.toByteArray(bytes)));
         state.setStamp(ballots.next()).setBallotCeiling(state.getStamp() + CEILING_MARGIN);
-        index.commit(edits, rows, state.build());
+        index.commit(edits, rows, state.build(), tenures);
         packs.committed(liveBytesByPack);
         return index.state();
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Failure;
@@ -97,7 +98,10 @@ final class BatchWriter implements Closeable {
             taken.forEach(step -> step.done().complete(state));
         } catch (IOException | RuntimeException | Error problem) {
             if (!failing) {
-                LOG.error("The store cannot write, and refuses changes until it can", problem);
+                LOG.error(
+                        "The store cannot write, and refuses changes until it can: {}",
+                        Throwables.getRootCause(problem).getMessage(),
+                        problem);
             }
             failing = true;
             RequestException failure = Failure.UNKNOWN.because("the store cannot write to its disk");

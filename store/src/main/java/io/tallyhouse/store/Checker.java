@@ -49,18 +49,25 @@ final class Checker {
 
     private List<Optional<Write>> check(List<String> keys, Predicate<Tally> sure) {
         List<Question> questions = new ArrayList<>(Lists.transform(keys, Question::new));
-        coordinator
-                .placement()
-                .inBatches(questions, question -> question.key, (holders, batch) -> answer(holders, batch, sure));
+        answerAll(questions, sure);
         return Lists.transform(questions, question -> question.answer);
     }
 
-    private void answer(List<String> holders, List<Question> questions, Predicate<Tally> sure) {
-        int majority = Placement.majorityOf(holders);
+    private void answerAll(List<Question> questions, Predicate<Tally> sure) {
+        Placement placement = coordinator.placement();
+        placement.inBatches(
+                questions, question -> question.key, (holders, batch) -> answer(placement, holders, batch, sure));
+    }
+
+    private void answer(Placement placement, Holders holders, List<Question> questions, Predicate<Tally> sure) {
         Deadline deadline = new Deadline(coordinator.timeout());
         for (List<Question> open = questions; ; ) {
+            if (coordinator.placement().version() != placement.version()) {
+                answerAll(open, sure);
+                return;
+            }
             Replies replies = lookUp(holders, open, sure, deadline);
-            if (replies.answers().size() < majority) {
+            if (!holders.haveAnswered(replies.answers())) {
                 deadline.pauseOrThrow(replies.shortfall());
                 continue;
             }
@@ -69,7 +76,7 @@ final class Checker {
             Replies refills = new Replies();
             for (int position = 0; position < open.size(); position++) {
                 Question question = open.get(position);
-                Tally tally = Tally.of(replies.answers().values(), position, majority);
+                Tally tally = Tally.of(replies.answers(), position, holders);
                 if (sure.test(tally)) {
                     question.answer = tally.write();
                     continue;
@@ -95,28 +102,29 @@ final class Checker {
     }
 
     /** Asks a majority, and turns to another holder if one fails, is slow or disagrees. */
-    private Replies lookUp(List<String> holders, List<Question> questions, Predicate<Tally> sure, Deadline deadline) {
-        int majority = Placement.majorityOf(holders);
+    private Replies lookUp(Holders holders, List<Question> questions, Predicate<Tally> sure, Deadline deadline) {
         Request request = Request.newBuilder()
+                .setEpoch(holders.epoch())
                 .setLookup(Keys.newBuilder().addAllKeys(Lists.transform(questions, question -> question.key)))
                 .build();
         Predicate<Map<String, Response>> enough = answers -> {
-            boolean all = answers.size() >= majority;
+            boolean all = holders.haveAnswered(answers);
             for (int position = 0; all && position < questions.size(); position++) {
-                all = sure.test(Tally.of(answers.values(), position, majority));
+                all = sure.test(Tally.of(answers, position, holders));
             }
             return all;
         };
         Replies replies = new Replies();
-        Iterator<String> nodes = peers.bestFirst(holders);
-        for (int asked = 1; nodes.hasNext(); asked++) {
+        List<String> asked = new ArrayList<>();
+        for (Iterator<String> nodes = peers.bestFirst(holders.all()); nodes.hasNext(); ) {
             String node = nodes.next();
+            asked.add(node);
             replies.expect(node, peers.call(node, request));
-            if (asked >= majority && nodes.hasNext() && replies.awaitUntil(enough, HEDGE_NANOS)) {
+            if (holders.isQuorum(asked::contains) && nodes.hasNext() && replies.awaitUntil(enough, HEDGE_NANOS)) {
                 return replies;
             }
         }
-        if (replies.awaitUntil(answers -> answers.size() >= majority, deadline.remainingNanos())) {
+        if (replies.awaitUntil(holders::haveAnswered, deadline.remainingNanos())) {
             replies.awaitUntil(enough, Replies.STRAGGLER_NANOS);
         }
         return replies;

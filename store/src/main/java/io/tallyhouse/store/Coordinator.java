@@ -5,10 +5,11 @@ import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The parts with which any node, whether it holds copies or not, works on a key's holders. */
 record Coordinator(
-        Placement placement,
+        Supplier<Placement> placements,
         Peers peers,
         InstantSource clock,
         BallotClock ballots,
@@ -16,18 +17,22 @@ record Coordinator(
         CopyReader reader,
         Uploader uploader,
         Proposer proposer) {
-    static Coordinator create(Transport transport, Placement placement, Settings settings, InstantSource clock) {
+    static Coordinator create(
+            Transport transport, Supplier<Placement> placements, Settings settings, InstantSource clock) {
         Duration timeout = settings.get(StoreSettings.REQUEST_TIMEOUT);
         BallotClock ballots = new BallotClock(clock);
         Peers peers = new Peers(transport, ballots, timeout);
-        CopyReader reader = new CopyReader(placement, peers);
+        CopyReader reader = new CopyReader(placements, peers);
         Uploader uploader = new Uploader(peers, clock);
-        Proposer proposer = new Proposer(placement, peers, ballots, timeout, reader, uploader);
-        return new Coordinator(placement, peers, clock, ballots, timeout, reader, uploader, proposer);
+        Proposer proposer = new Proposer(placements, peers, ballots, timeout, reader, uploader);
+        return new Coordinator(placements, peers, clock, ballots, timeout, reader, uploader, proposer);
     }
 
-    /** The other nodes that hold some of what this one holds. */
+    Placement placement() {
+        return placements.get();
+    }
+
     Set<String> partners() {
-        return placement.partnersOf(peers.self());
+        return placement().partnersOf(peers.self());
     }
 }

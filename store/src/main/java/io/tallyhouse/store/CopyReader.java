@@ -4,16 +4,18 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Read;
 import io.tallyhouse.store.format.Request;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Fetches blocks of one write from whichever holder has them intact. */
 final class CopyReader {
     private static final long HEDGE_NANOS = 100_000_000;
 
-    private final Placement placement;
+    private final Supplier<Placement> placements;
     private final Peers peers;
 
-    CopyReader(Placement placement, Peers peers) {
-        this.placement = placement;
+    CopyReader(Supplier<Placement> placements, Peers peers) {
+        this.placements = placements;
         this.peers = peers;
     }
 
@@ -21,7 +23,8 @@ final class CopyReader {
     ByteString fetch(Read read) {
         Request request = Request.newBuilder().setRead(read).build();
         Replies replies = new Replies();
-        for (Iterator<String> nodes = peers.bestFirst(placement.holders(read.getKey())); nodes.hasNext(); ) {
+        List<String> holders = placements.get().holders(read.getKey()).all();
+        for (Iterator<String> nodes = peers.bestFirst(holders); nodes.hasNext(); ) {
             String node = nodes.next();
             replies.expect(node, peers.call(node, request).thenApply(response -> {
                 Blocks.requireIntact(read.getKey(), read.getFirstBlock(), response.getBlocks());

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /** One node's data directory, open. */
 record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWriter writer, Closer resources)
         implements Closeable {
-    private static final String FORMAT = "tallyhouse-store 1";
+    private static final String FORMAT = "tallyhouse-store 2";
 
     /** A directory that cannot be proved current is recorded as recovering before anything else is written. */
     static Disk open(Path directory, Coordinator coordinator, Settings settings) {
@@ -46,7 +46,7 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         boolean isNew = found.getStamp() == 0;
         long fingerprint =
                 coordinator.placement().fingerprint(coordinator.peers().self());
-        if (!isNew && found.getPlacementFingerprint() != fingerprint) {
+        if (!isNew && found.getOwnerFingerprint() != fingerprint) {
             throw new IOException(directory + " belongs to another node, or to another placement of objects");
         }
         BallotClock ballots = coordinator.ballots();
@@ -67,7 +67,7 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
             writer.commit(batch -> batch.state()
                     .setRecovering(true)
                     .setStartedEmpty(isNew || found.getStartedEmpty())
-                    .setPlacementFingerprint(fingerprint)
+                    .setOwnerFingerprint(fingerprint)
                     .setScrubEndedAtMs(isNew ? clock.millis() : found.getScrubEndedAtMs()));
         }
         return new Disk(index, packs, files, space, writer, resources);

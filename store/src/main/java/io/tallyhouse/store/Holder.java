@@ -1,12 +1,13 @@
 package io.tallyhouse.store;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Map;
 
 /** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
 final class Holder {
@@ -17,9 +18,13 @@ final class Holder {
     private final Closer resources = Closer.create();
     private final Jobs jobs = new Jobs();
     private final Recovery recovery;
+    private final Disk disk;
+
+    private final Arrivals arrivals;
     private final Duration pause;
 
     Holder(Disk disk, Coordinator coordinator, Settings settings, MeterRegistry meters) {
+        this.disk = disk;
         pause = settings.get(StoreSettings.MAINTENANCE_INTERVAL);
         // Closed in reverse, so that nothing outlives what it uses.
         resources.register(disk);
@@ -31,21 +36,39 @@ final class Holder {
 
         Acceptor acceptor = new Acceptor(disk, coordinator.ballots(), indexThreads);
         Copies copies = new Copies(disk, meters);
-        Acknowledgements acknowledgements = new Acknowledgements(coordinator.partners());
-        recovery = new Recovery(disk, coordinator, acceptor);
+        Acknowledgements acknowledgements = new Acknowledgements(coordinator::partners);
+        Holdings holdings = new Holdings(disk, coordinator);
+        recovery = new Recovery(disk, coordinator, acceptor, holdings);
+        RateLimiter movedRows = RateLimiter.create(settings.get(StoreSettings.MOVE_RATE));
+        Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
+        arrivals = new Arrivals(disk, coordinator, holdings, repairer);
         Requests requests = new Requests(
-                disk, coordinator, acceptor, copies, recovery, refiller, acknowledgements, indexThreads, fileThreads);
+                disk,
+                coordinator,
+                holdings,
+                acceptor,
+                copies,
+                recovery,
+                refiller,
+                acknowledgements,
+                indexThreads,
+                fileThreads);
         coordinator.peers().serve(requests::answer);
 
         Sweeper sweeper = new Sweeper(disk, acknowledgements);
         StoreMetrics metrics = new StoreMetrics(meters, coordinator.clock());
         metrics.watch(disk, sweeper);
-        ReentrantLock repairing = new ReentrantLock();
-        for (String partner : coordinator.partners()) {
+        Partners partners = new Partners(coordinator, jobs, metrics, partner -> {
+            FeedReader feed = new FeedReader(disk, coordinator.peers(), holdings, partner);
             metrics.watchPartner(partner, disk.index(), acknowledgements);
-            onceCaughtUp(
-                    "follow-" + partner, new Follower(disk, coordinator, partner, acknowledgements, repairing)::follow);
-        }
+            onceCaughtUp(Partners.jobFor(partner), new Follower(feed, repairer, acknowledgements)::follow);
+        });
+        partners.follow();
+        jobs.repeat("partners", pause, partners::follow);
+        jobs.repeat("enrol", RECOVERY_PAUSE, holdings::enrol);
+        jobs.repeat("evict", pause, new Evictor(disk, coordinator, holdings, acceptor, movedRows)::evictAll);
+        onceCaughtUp("arrivals", arrivals::copyRows);
+        onceCaughtUp("review", arrivals::review);
         jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
         jobs.repeat("space", pause, disk.space()::refresh);
         onceCaughtUp("refill", refiller::refillAll);
@@ -57,6 +80,14 @@ final class Holder {
 
     boolean isCaughtUp() {
         return recovery.isCaughtUp();
+    }
+
+    boolean hasRoom() {
+        return !disk.space().isFull() && !disk.writer().isFailing();
+    }
+
+    Map<Integer, Long> completeGroups() {
+        return isCaughtUp() ? arrivals.complete() : Map.of();
     }
 
     void vouch() {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Tenures;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,12 +23,20 @@ final class Index {
     private final Database database;
     private final RecentRows recent = new RecentRows();
     private volatile DiskState state;
+    private volatile Tenures tenures;
 
     Index(Database database) {
         this.database = database;
         this.state = database.get(Section.STATE.key())
                 .map(bytes -> Formats.parse(DiskState.parser(), bytes))
                 .orElse(DiskState.getDefaultInstance());
+        this.tenures = database.get(Section.GROUPS.key())
+                .map(bytes -> Formats.parse(Tenures.parser(), bytes))
+                .orElse(Tenures.getDefaultInstance());
+    }
+
+    Tenures tenures() {
+        return tenures;
     }
 
     /** As of the last synced batch. */
@@ -77,6 +86,14 @@ final class Index {
                 (_, entry) -> Formats.parse(FeedEntry.parser(), entry));
     }
 
+    /** The keys on which a partner's entries show a later vote than this node has. */
+    List<String> missed(List<FeedEntry> entries) {
+        return entries.stream()
+                .filter(entry -> row(entry.getKey()).getVote().getBallot() < entry.getBallot())
+                .map(FeedEntry::getKey)
+                .toList();
+    }
+
     /** Oldest first. */
     List<Wanted> wanted(@Nullable Wanted after, int limit) {
         if (state.getWanted() == 0) {
@@ -119,7 +136,7 @@ final class Index {
     }
 
     /** Syncs {@code edits} together with new rows, of which a default one is a removal, and the new state. */
-    void commit(List<Database.Edit> edits, Map<String, Row> rows, DiskState next) {
+    void commit(List<Database.Edit> edits, Map<String, Row> rows, DiskState next, Tenures nextTenures) {
         Map<String, ByteString> encoded = new HashMap<>();
         rows.forEach((key, row) -> {
             ByteString bytes = row.toByteString();
@@ -129,8 +146,13 @@ final class Index {
             recent.forget(key);
         });
         edits.add(new Database.Edit(Section.STATE.key(), next.toByteArray()));
+        if (!nextTenures.equals(tenures)) {
+            edits.add(new Database.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
+        }
         database.write(edits);
         encoded.forEach(recent::put);
+        // In this order, so that a group never shows as held before the recovery that it needs does.
         state = next;
+        tenures = nextTenures;
     }
 }

@@ -5,8 +5,8 @@ import io.tallyhouse.model.RequestException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,31 +22,52 @@ final class Jobs implements Closeable {
         void run() throws IOException;
     }
 
-    private final List<Thread> threads = new ArrayList<>();
+    private final Map<String, Thread> threads = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    void repeat(String name, Duration pause, Job job) {
-        threads.add(Thread.ofPlatform().name("store-" + name).daemon().start(() -> loop(name, pause, job)));
+    synchronized void repeat(String name, Duration pause, Job job) {
+        if (!closed) {
+            Thread thread = Thread.ofPlatform().name("store-" + name).daemon().unstarted(() -> loop(name, pause, job));
+            threads.put(name, thread);
+            thread.start();
+        }
+    }
+
+    /** Returns once the job has ended. */
+    void stop(String name) {
+        Thread thread = threads.remove(name);
+        if (thread != null) {
+            thread.interrupt();
+            Uninterruptibles.joinUninterruptibly(thread);
+        }
     }
 
     @Override
     public void close() {
-        closed = true;
-        threads.forEach(Thread::interrupt);
-        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        synchronized (this) {
+            closed = true;
+        }
+        threads.values().forEach(Thread::interrupt);
+        threads.keySet().forEach(this::stop);
+    }
+
+    private boolean isWanted(String name) {
+        return !closed && threads.containsKey(name);
     }
 
     private void loop(String name, Duration pause, Job job) {
         long workedAtNanos = System.nanoTime();
         boolean reported = false;
-        while (!closed) {
+        while (isWanted(name)) {
             try {
                 job.run();
                 workedAtNanos = System.nanoTime();
                 reported = false;
             } catch (IOException | RuntimeException problem) {
                 boolean expected = problem instanceof RequestException;
-                if (!closed && !reported && (!expected || System.nanoTime() - workedAtNanos > QUIET_FOR.toNanos())) {
+                if (isWanted(name)
+                        && !reported
+                        && (!expected || System.nanoTime() - workedAtNanos > QUIET_FOR.toNanos())) {
                     LOG.warn(
                             "The store's {} job keeps trying: {}",
                             name,

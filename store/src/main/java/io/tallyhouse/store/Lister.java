@@ -1,5 +1,7 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
@@ -15,20 +17,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Lists keys by merging a page from each node's index. */
 final class Lister {
     private static final Comparator<ByteString> BYTE_ORDER = ByteString.unsignedLexicographicalComparator();
 
+    /** A page from each of enough nodes, all of which went by this placement. */
+    private record Pages(Placement placement, Map<String, Response> byNode) {}
+
     private final Coordinator coordinator;
-    private final Placement placement;
     private final Checker checker;
 
     Lister(Coordinator coordinator, Checker checker) {
         this.coordinator = coordinator;
-        this.placement = coordinator.placement();
+
         this.checker = checker;
     }
 
@@ -37,15 +40,15 @@ final class Lister {
         Scan.Builder scan = Scan.newBuilder().setPrefix(prefix).setAfter(after);
         // Tombstones take up room in a page, so pages grow until the limit is met.
         for (int rows = limit; listed.size() < limit; rows = 2 * scan.getLimit()) {
-            Map<String, Response> pages = scanMajorities(
+            Pages pages = scanMajorities(
                     scan.setLimit(Math.min(rows, Placement.BATCH_KEYS)).build());
             // Beyond the first page to end early, a node's silence about a key means nothing.
-            Optional<ByteString> horizon = pages.values().stream()
+            Optional<ByteString> horizon = pages.byNode().values().stream()
                     .filter(Response::getMore)
                     .map(page -> page.getKeysBytes(page.getKeysCount() - 1))
                     .min(BYTE_ORDER);
-            NavigableMap<ByteString, Map<String, Vote>> votes = votesByKey(pages);
-            resolve(horizon.map(last -> votes.headMap(last, true)).orElse(votes), pages.keySet())
+            NavigableMap<ByteString, Map<String, Vote>> votes = votesByKey(pages.byNode());
+            resolve(horizon.map(last -> votes.headMap(last, true)).orElse(votes), pages)
                     .forEach((key, write) -> write.ifPresent(found -> listed.add(Map.entry(key, found))));
             if (horizon.isEmpty()) {
                 break;
@@ -55,12 +58,16 @@ final class Lister {
         return listed.subList(0, Math.min(limit, listed.size()));
     }
 
-    private Map<String, Response> scanMajorities(Scan scan) {
-        Request request = Request.newBuilder().setScan(scan).build();
+    private Pages scanMajorities(Scan scan) {
         for (Deadline deadline = new Deadline(coordinator.timeout()); ; ) {
+            Placement placement = coordinator.placement();
+            Request request = Request.newBuilder()
+                    .setEpoch(placement.version())
+                    .setScan(scan)
+                    .build();
             Replies replies = coordinator.peers().askAll(placement.nodes(), request);
             if (replies.awaitUntil(pages -> placement.isCoveredBy(pages.keySet()), deadline.remainingNanos())) {
-                return replies.answers();
+                return new Pages(placement, replies.answers());
             }
             deadline.pauseOrThrow(replies.shortfall());
         }
@@ -77,17 +84,16 @@ final class Lister {
         return votes;
     }
 
-    private Map<String, Optional<Write>> resolve(Map<ByteString, Map<String, Vote>> votes, Set<String> answered) {
+    private Map<String, Optional<Write>> resolve(Map<ByteString, Map<String, Vote>> votes, Pages pages) {
         Map<String, Optional<Write>> writes = new LinkedHashMap<>();
         List<String> undecided = new ArrayList<>();
         votes.forEach((keyBytes, byNode) -> {
             String key = keyBytes.toStringUtf8();
-            List<String> holders = placement.holders(key);
-            List<Vote> cast = holders.stream()
-                    .filter(answered::contains)
-                    .map(node -> byNode.getOrDefault(node, Vote.getDefaultInstance()))
-                    .toList();
-            Tally tally = new Tally(cast, Placement.majorityOf(holders));
+            Holders holders = pages.placement().holders(key);
+            Map<String, Vote> cast = Maps.toMap(
+                    Iterables.filter(holders.all(), pages.byNode()::containsKey),
+                    node -> byNode.getOrDefault(node, Vote.getDefaultInstance()));
+            Tally tally = new Tally(cast, holders);
             writes.put(key, tally.write());
             if (!tally.isDecided()) {
                 undecided.add(key);

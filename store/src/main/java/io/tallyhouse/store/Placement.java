@@ -1,76 +1,99 @@
 package io.tallyhouse.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.tallyhouse.cluster.Assignment;
+import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterMap;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Which nodes hold which keys. */
+/** Which nodes hold which keys, in one version of the map. */
 final class Placement {
     /** The most keys in one message, which bounds its size and the time that it holds a thread. */
     static final int BATCH_KEYS = 1_000;
 
     private static final int CONCURRENT_BATCHES = 8;
 
-    private final List<List<String>> groups;
-    private final Set<List<String>> holderSets;
+    private final List<Assignment> assignments;
+    private final List<Holders> groups;
+    private final Set<Holders> holderSets;
     private final Set<String> nodes;
+    private final long version;
 
     Placement(ClusterMap map) {
-        groups = map.placementGroups().stream()
-                .map(group -> group.stream().sorted().toList())
-                .toList();
+        assignments = map.placementGroups();
+        groups = assignments.stream().map(Holders::of).toList();
         holderSets = Set.copyOf(groups);
-        nodes = groups.stream().flatMap(List::stream).collect(Collectors.toUnmodifiableSet());
+        nodes = groups.stream().flatMap(group -> group.all().stream()).collect(Collectors.toUnmodifiableSet());
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("the cluster has no store node");
         }
+        version = groups.stream().mapToLong(Holders::epoch).max().orElseThrow();
     }
 
-    static int majorityOf(Collection<?> holders) {
-        return holders.size() / 2 + 1;
+    /** Follows the cluster's map, and gives the same object until a placement group changes. */
+    static Supplier<Placement> following(Cluster cluster) {
+        AtomicReference<Placement> current = new AtomicReference<>(new Placement(cluster.map()));
+        cluster.watch(map -> current.accumulateAndGet(
+                new Placement(map), (known, offered) -> offered.version > known.version ? offered : known));
+        return () -> requireNonNull(current.get());
     }
 
-    List<String> holders(String key) {
-        if (holderSets.size() == 1) {
-            return groups.getFirst();
-        }
-        int hash = Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt();
-        return groups.get(Math.floorMod(hash, groups.size()));
+    long version() {
+        return version;
+    }
+
+    List<Assignment> assignments() {
+        return assignments;
+    }
+
+    int groupOf(String key) {
+        return Math.floorMod(Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt(), groups.size());
+    }
+
+    Holders holders(int group) {
+        return groups.get(group);
+    }
+
+    Holders holders(String key) {
+        return groups.get(holderSets.size() == 1 ? 0 : groupOf(key));
     }
 
     Set<String> nodes() {
         return nodes;
     }
 
+    /** The other nodes that hold some of what this one holds. */
     Set<String> partnersOf(String node) {
-        return holderSets.stream()
-                .filter(holders -> holders.contains(node))
-                .flatMap(List::stream)
-                .filter(other -> !other.equals(node))
-                .collect(Collectors.toUnmodifiableSet());
+        return others(node, Holders::all);
     }
 
-    /** Whether these nodes include a majority of every key's holders. */
+    /** The partners that may share a vote with the node alone. A newcomer's votes all have one who stays. */
+    Set<String> witnessesOf(String node) {
+        return others(node, holders -> holders.members().contains(node) ? holders.all() : holders.target());
+    }
+
+    /** Whether these nodes include a quorum of every key's holders. */
     boolean isCoveredBy(Set<String> some) {
-        return holderSets.stream()
-                .allMatch(holders -> holders.stream().filter(some::contains).count() >= majorityOf(holders));
+        return holderSets.stream().allMatch(holders -> holders.isQuorum(some::contains));
     }
 
-    /** Changes if the node's identity changes, or where any key belongs. */
+    /** Changes if the node's identity changes, or the group of any key. */
     long fingerprint(String node) {
-        return Hashing.sha256().hashString(node + groups, UTF_8).asLong();
+        return Hashing.sha256().hashString(node + " " + groups.size(), UTF_8).asLong();
     }
 
     /** Runs {@code action}, a few at a time, on batches of items whose keys have the same holders. */
-    <T> void inBatches(List<T> items, Function<T, String> keyOf, BiConsumer<List<String>, List<T>> action) {
+    <T> void inBatches(List<T> items, Function<T, String> keyOf, BiConsumer<Holders, List<T>> action) {
         if (items.size() == 1) {
             action.accept(holders(keyOf.apply(items.getFirst())), items);
             return;
@@ -81,5 +104,13 @@ final class Placement {
                         .toList();
         Concurrently.forEach(
                 batches, CONCURRENT_BATCHES, batch -> action.accept(holders(keyOf.apply(batch.getFirst())), batch));
+    }
+
+    private Set<String> others(String node, Function<Holders, List<String>> ofGroup) {
+        return holderSets.stream()
+                .filter(holders -> holders.all().contains(node))
+                .flatMap(holders -> ofGroup.apply(holders).stream())
+                .filter(other -> !other.equals(node))
+                .collect(Collectors.toUnmodifiableSet());
     }
 }

@@ -7,13 +7,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Changes keys by rounds of Paxos, one register a key, until each change has taken effect. */
 final class Proposer {
     /** Bounds the memory and the message that one round's small objects take. */
     private static final int COPIES_PER_ROUND = 16;
 
-    private final Placement placement;
+    private final Supplier<Placement> placements;
     private final Peers peers;
     private final BallotClock ballots;
     private final Duration timeout;
@@ -21,13 +22,13 @@ final class Proposer {
     private final Uploader uploader;
 
     Proposer(
-            Placement placement,
+            Supplier<Placement> placements,
             Peers peers,
             BallotClock ballots,
             Duration timeout,
             CopyReader reader,
             Uploader uploader) {
-        this.placement = placement;
+        this.placements = placements;
         this.peers = peers;
         this.ballots = ballots;
         this.timeout = timeout;
@@ -37,19 +38,24 @@ final class Proposer {
 
     /** The keys must differ. After a failure, any of the changes may still take effect. */
     void apply(List<Change> changes) {
+        Placement placement = placements.get();
         placement.inBatches(changes, Change::key, (holders, batch) -> {
             try {
-                runRounds(holders, batch);
+                runRounds(placement, holders, batch);
             } finally {
                 batch.forEach(change -> change.swapCopy(null).ifPresent(uploader::discard));
             }
         });
     }
 
-    private void runRounds(List<String> holders, List<Change> changes) {
+    private void runRounds(Placement placement, Holders holders, List<Change> changes) {
         Deadline deadline = new Deadline(timeout);
         Set<Change> copiedFor = new HashSet<>();
         for (List<Change> open = changes; !open.isEmpty(); ) {
+            if (placements.get().version() != placement.version()) {
+                apply(open);
+                return;
+            }
             Round round = new Round(peers, holders, ballots.next(), deadline);
             List<Change> left = round.run(open);
             if (left.isEmpty()) {
@@ -74,7 +80,7 @@ final class Proposer {
         }
     }
 
-    private void copy(Change change, Write write, List<String> holders) {
+    private void copy(Change change, Write write, Holders holders) {
         Staged staged = uploader.stage(change.key(), ObjectStream.whole(change.key(), write, reader::fetch), holders);
         change.swapCopy(staged).ifPresent(uploader::discard);
     }

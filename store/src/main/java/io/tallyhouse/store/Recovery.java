@@ -12,6 +12,7 @@ import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Vote;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +29,13 @@ final class Recovery {
     private final Coordinator coordinator;
     private final Peers peers;
     private final Acceptor acceptor;
+    private final Holdings holdings;
     private volatile boolean freeOfDeletedRows;
+    /** The version of the placement whose partners have been fenced. */
+    private long fencedIn;
 
-    Recovery(Disk disk, Coordinator coordinator, Acceptor acceptor) {
+    Recovery(Disk disk, Coordinator coordinator, Acceptor acceptor, Holdings holdings) {
+        this.holdings = holdings;
         this.disk = disk;
         this.coordinator = coordinator;
         this.peers = coordinator.peers();
@@ -56,51 +61,64 @@ final class Recovery {
         if (isCaughtUp()) {
             return;
         }
-        if (!freeOfDeletedRows) {
+        Placement placement = holdings.aligned();
+        Set<String> witnesses = placement.witnessesOf(peers.self());
+        if (fencedIn != placement.version()) {
             // Rounds that counted on this node's lost promises and votes must fail, or show in the partners' feeds.
-            fence(0);
+            fence(placement, 0);
             long ballot = coordinator.ballots().next() + FENCE_MARGIN;
             acceptor.raiseFloor(ballot);
-            dropDeletedRows(fence(ballot));
+            dropDeletedRows(placement, fence(placement, ballot));
             freeOfDeletedRows = true;
+            fencedIn = placement.version();
         }
-        for (String partner : coordinator.partners()) {
-            FeedReader feed = new FeedReader(disk, peers, partner);
+        for (String partner : witnesses) {
             // To the very end: a key that is voted on meanwhile moves there.
-            feed.readThrough(Long.MAX_VALUE, entries -> adopt(partner, feed.missed(entries)));
+            new FeedReader(disk, peers, holdings, partner)
+                    .readThrough(
+                            placement,
+                            Long.MAX_VALUE,
+                            entries -> adopt(placement, partner, disk.index().missed(entries)));
         }
-        resume();
-        LOG.info("The store has caught up with {}", coordinator.partners());
+        resume(placement);
+        LOG.info("The store has caught up with {}", witnesses);
     }
 
     /** Takes the operator's word that the disk is no old copy, unless it is known to have started empty. */
     synchronized void vouch() {
+        holdings.enrol();
         if (disk.index().state().getStartedEmpty()) {
             LOG.warn("The store's disk started empty, so it must hear from {} in any case", coordinator.partners());
         } else if (!isCaughtUp()) {
+            Placement placement = holdings.aligned();
             freeOfDeletedRows = true;
-            resume();
+            resume(placement);
             LOG.warn("The store takes the operator's word that its disk has lost nothing");
         }
     }
 
-    private void resume() {
+    private void resume(Placement placement) {
         acceptor.raiseFloor(coordinator.ballots().next());
-        disk.writer().commit(batch -> {
+        holdings.commit(placement, batch -> {
             batch.advanceFeed();
             batch.state().setRecovering(false).setStartedEmpty(false);
         });
     }
 
-    private Map<String, Response> fence(long ballot) {
+    private Map<String, Response> fence(Placement placement, long ballot) {
+        Set<String> witnesses = placement.witnessesOf(peers.self());
         Replies replies = peers.askAll(
-                coordinator.partners(), Request.newBuilder().setFence(ballot).build());
-        replies.gather(coordinator.partners().size(), coordinator.timeout().toNanos());
+                witnesses,
+                Request.newBuilder()
+                        .setEpoch(placement.version())
+                        .setFence(ballot)
+                        .build());
+        replies.gather(witnesses.size(), coordinator.timeout().toNanos());
         return replies.answers();
     }
 
     /** Scans every row, but only if the disk is older than a tombstone that has been purged. */
-    private void dropDeletedRows(Map<String, Response> partners) {
+    private void dropDeletedRows(Placement placement, Map<String, Response> partners) {
         Index index = disk.index();
         if (partners.entrySet().stream()
                 .noneMatch(partner -> partner.getValue().getPurgedThrough() > index.cursorInto(partner.getKey()))) {
@@ -108,9 +126,8 @@ final class Recovery {
         }
         List<Map.Entry<String, Row>> rows = index.rows("", "", Placement.BATCH_KEYS);
         while (!rows.isEmpty()) {
-            coordinator
-                    .placement()
-                    .inBatches(rows, Map.Entry::getKey, (holders, batch) -> dropDeleted(holders, batch, partners));
+            placement.inBatches(
+                    rows, Map.Entry::getKey, (holders, batch) -> dropDeleted(placement, holders, batch, partners));
             rows = index.rows("", rows.getLast().getKey(), Placement.BATCH_KEYS);
         }
         // This node never had those tombstones, but must still warn a partner that comes back older than they are.
@@ -118,31 +135,38 @@ final class Recovery {
     }
 
     // A row was deleted if no partner has it though one has followed the feed past it. Any other may be the last copy.
-    private void dropDeleted(List<String> holders, List<Map.Entry<String, Row>> rows, Map<String, Response> partners) {
-        List<String> others = holders.stream().filter(partners::containsKey).toList();
+    private void dropDeleted(
+            Placement placement, Holders holders, List<Map.Entry<String, Row>> rows, Map<String, Response> partners) {
+        List<String> others =
+                holders.all().stream().filter(partners::containsKey).toList();
+        // A newcomer's cursor has passed over rows that were not yet its to copy.
         long followedThrough = others.stream()
+                .filter(holders.members()::contains)
                 .mapToLong(other -> requireNonNull(partners.get(other)).getCursor())
                 .max()
                 .orElse(0);
-        List<Response> answers = peers.askAll(others, inspect(Lists.transform(rows, Map.Entry::getKey)))
-                .gather(others.size(), Long.MAX_VALUE);
+        Replies replies = peers.askAll(others, inspect(placement, Lists.transform(rows, Map.Entry::getKey)));
+        replies.gather(others.size(), Long.MAX_VALUE);
         disk.writer().commit(batch -> {
             for (int position = 0; position < rows.size(); position++) {
                 long sequence = rows.get(position).getValue().getSequence();
                 if (sequence <= followedThrough
-                        && Tally.of(answers, position, 1).latest().getBallot() == 0) {
+                        && Tally.of(replies.answers(), position, holders)
+                                        .latest()
+                                        .getBallot()
+                                == 0) {
                     batch.forget(rows.get(position).getKey(), sequence);
                 }
             }
         });
     }
 
-    private void adopt(String partner, List<String> keys) {
+    private void adopt(Placement placement, String partner, List<String> keys) {
         if (keys.isEmpty()) {
             return;
         }
-        List<Vote> votes = peers.ask(partner, inspect(keys)).getVotesList();
-        disk.writer().commit(batch -> {
+        List<Vote> votes = peers.ask(partner, inspect(placement, keys)).getVotesList();
+        holdings.commit(placement, batch -> {
             for (int position = 0; position < keys.size(); position++) {
                 Vote vote = votes.get(position);
                 Proposal.Builder proposal =
@@ -156,8 +180,9 @@ final class Recovery {
         });
     }
 
-    private static Request inspect(List<String> keys) {
+    private static Request inspect(Placement placement, List<String> keys) {
         return Request.newBuilder()
+                .setEpoch(placement.version())
                 .setInspect(Keys.newBuilder().addAllKeys(keys))
                 .build();
     }

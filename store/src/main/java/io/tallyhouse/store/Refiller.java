@@ -112,7 +112,7 @@ final class Refiller implements Closeable {
         });
         Staged staged = coordinator
                 .uploader()
-                .stage(key, content, List.of(coordinator.peers().self()));
+                .stage(key, content, Holders.only(coordinator.peers().self()));
         try {
             if (!staged.matches(write)) {
                 throw new IllegalStateException("the copies of " + key + " do not match its SHA-256");

@@ -81,6 +81,13 @@ final class Replies {
         return List.copyOf(answers.values());
     }
 
+    /** Waits for a quorum's answers, or throws the reason why there are none. */
+    void awaitQuorum(Holders holders) {
+        if (!awaitUntil(holders::haveAnswered, Long.MAX_VALUE)) {
+            throw shortfall();
+        }
+    }
+
     Map<String, Response> answers() {
         return answers;
     }
@@ -89,10 +96,8 @@ final class Replies {
         return !silent.isEmpty();
     }
 
-    long countFailures(Failure kind) {
-        return failures.values().stream()
-                .filter(failure -> failure instanceof RequestException refusal && refusal.failure() == kind)
-                .count();
+    boolean failedWith(String node, Failure kind) {
+        return failures.get(node) instanceof RequestException refusal && refusal.failure() == kind;
     }
 
     RequestException shortfall() {

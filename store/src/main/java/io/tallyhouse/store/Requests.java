@@ -14,12 +14,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Answers other nodes, and this one. It runs on I/O threads, so whatever may touch the disk is handed on. */
 record Requests(
         Disk disk,
         Coordinator coordinator,
+        Holdings holdings,
         Acceptor acceptor,
         Copies copies,
         Recovery recovery,
@@ -30,14 +35,26 @@ record Requests(
     private static final Response DONE = Response.getDefaultInstance();
 
     CompletableFuture<Response> answer(String from, Request request) {
+        long epoch = request.getEpoch();
+        Consumer<List<String>> admit = keys -> {
+            holdings.requireHeld(keys, epoch);
+            recovery.requireCaughtUp();
+        };
         return switch (request.getKindCase()) {
-            case LOOKUP -> voter().votes(request.getLookup().getKeysList(), Response.newBuilder());
-            case PREPARE -> voter().prepare(request.getPrepare());
-            case ACCEPT -> voter().accept(request.getAccept());
-            case SCAN -> {
-                recovery.requireCaughtUp();
-                yield indexThreads.run(request.getSerializedSize(), () -> scan(request.getScan()));
+            case LOOKUP -> {
+                List<String> keys = request.getLookup().getKeysList();
+                yield guarded(() -> admit.accept(keys), () -> acceptor.votes(keys, Response.newBuilder()));
             }
+            case PREPARE ->
+                guarded(
+                        () -> admit.accept(request.getPrepare().getKeysList()),
+                        () -> acceptor.prepare(request.getPrepare()));
+            case ACCEPT -> acceptor.accept(request.getAccept(), admit);
+            case SCAN ->
+                inPlacement(epoch, _ -> {
+                    recovery.requireCaughtUp();
+                    return indexThreads.run(request.getSerializedSize(), () -> scan(request.getScan()));
+                });
             case READ -> fileThreads.run(Blocks.BLOCK_BYTES, () -> read(request.getRead()));
             case APPEND -> fileThreads.run(request.getSerializedSize(), () -> append(request.getAppend()));
             case DISCARD_UPLOAD -> {
@@ -45,16 +62,37 @@ record Requests(
                 yield CompletableFuture.completedFuture(DONE);
             }
             case REFILL -> refiller.refill(request.getRefill()).thenApply(_ -> DONE);
-            case FEED -> indexThreads.run(0, () -> feed(from, request.getFeed()));
-            case INSPECT -> acceptor.votes(request.getInspect().getKeysList(), Response.newBuilder());
-            case FENCE -> fence(from, request.getFence());
+            case FEED ->
+                inPlacement(
+                        epoch,
+                        placement -> readyFor(request.getFeed())
+                                .thenCompose(_ -> indexThreads.run(0, () -> feed(placement, from, request.getFeed()))));
+            case INSPECT ->
+                inPlacement(epoch, _ -> acceptor.votes(request.getInspect().getKeysList(), Response.newBuilder()));
+            case FENCE -> inPlacement(epoch, _ -> fence(from, request.getFence()));
             case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the store request");
         };
     }
 
-    private Acceptor voter() {
+    /** Checks afterwards too, since the rows of a group that has left meanwhile may have been dropped. */
+    private static CompletableFuture<Response> guarded(Runnable check, Supplier<CompletableFuture<Response>> read) {
+        check.run();
+        return read.get().whenComplete((_, _) -> check.run());
+    }
+
+    private CompletableFuture<Response> inPlacement(
+            long version, Function<Placement, CompletableFuture<Response>> read) {
+        Placement placement = holdings.requireAligned(version);
+        return read.apply(placement).whenComplete((_, _) -> holdings.requireAligned(version));
+    }
+
+    /** A newcomer must be shown every vote of the epoch before its own. */
+    private CompletableFuture<?> readyFor(Feed feed) {
+        if (feed.getGroupsCount() == 0) {
+            return CompletableFuture.completedFuture(DONE);
+        }
         recovery.requireCaughtUp();
-        return acceptor;
+        return feed.getAfter() == 0 ? acceptor.afterAdmittedVotes() : CompletableFuture.completedFuture(DONE);
     }
 
     private Response scan(Scan scan) {
@@ -80,7 +118,7 @@ record Requests(
         return DONE;
     }
 
-    private Response feed(String partner, Feed feed) {
+    private Response feed(Placement placement, String partner, Feed feed) {
         recovery.requireFreeOfDeletedRows();
         DiskState state = disk.index().state();
         List<FeedEntry> entries =
@@ -93,8 +131,11 @@ record Requests(
                 .setHead(state.getLastSequence())
                 .setCursor(state.getRecovering() ? 0 : state.getCursorsOrDefault(partner, 0))
                 .setClock(coordinator.ballots().next());
+        Set<Integer> asked = Set.copyOf(feed.getGroupsList());
+        List<String> both = List.of(partner, coordinator.peers().self());
         entries.stream()
-                .filter(entry -> coordinator.placement().holders(entry.getKey()).contains(partner))
+                .filter(entry -> placement.holders(entry.getKey()).all().containsAll(both))
+                .filter(entry -> asked.isEmpty() || asked.contains(placement.groupOf(entry.getKey())))
                 .forEach(page::addEntries);
         return page.build();
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.Accept;
@@ -10,7 +11,6 @@ import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Write;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +26,7 @@ final class Round {
     private static final long REPAIR_GRACE_NANOS = 1_000_000_000;
 
     private final Peers peers;
-    private final List<String> holders;
-    private final int majority;
+    private final Holders holders;
     private final long ballot;
     private final Deadline deadline;
     private final List<Change> proposing = new ArrayList<>();
@@ -37,20 +36,19 @@ final class Round {
     private final List<Change> left = new ArrayList<>();
     private @Nullable Replies tooFew;
 
-    Round(Peers peers, List<String> holders, long ballot, Deadline deadline) {
+    Round(Peers peers, Holders holders, long ballot, Deadline deadline) {
         this.peers = peers;
         this.holders = holders;
-        this.majority = Placement.majorityOf(holders);
         this.ballot = ballot;
         this.deadline = deadline;
     }
 
     /** Returns the changes that need another round. */
     List<Change> run(List<Change> changes) {
-        Collection<Response> promises = prepare(changes);
+        Map<String, Response> promises = prepare(changes);
         for (int position = 0; position < changes.size(); position++) {
             Tally tally = promised(promises, position);
-            if (tally.votes().size() < majority) {
+            if (!tally.isOfQuorum()) {
                 left.add(changes.get(position));
             } else {
                 plan(changes.get(position), tally);
@@ -73,42 +71,44 @@ final class Round {
                 : tooFew.shortfall();
     }
 
-    private Collection<Response> prepare(List<Change> changes) {
+    private Map<String, Response> prepare(List<Change> changes) {
         Prepare.Builder prepare = Prepare.newBuilder()
                 .setBallot(ballot)
                 .addAllKeys(Lists.transform(changes, Change::key))
                 .setNeedsSpace(changes.stream().anyMatch(Change::needsSpace));
         Replies replies =
-                peers.askAll(holders, Request.newBuilder().setPrepare(prepare).build());
+                peers.askAll(holders.all(), request().setPrepare(prepare).build());
         long graceNanos = changes.stream().allMatch(Change::isRepair) ? REPAIR_GRACE_NANOS : Replies.STRAGGLER_NANOS;
         awaitMajority(
                 replies,
                 changes.size(),
                 graceNanos,
                 (answers, position) -> promised(answers, position).isDecided());
-        if (replies.countFailures(DiskSpace.FULL) > holders.size() - majority) {
+        if (!holders.isQuorum(node -> !replies.failedWith(node, DiskSpace.FULL))) {
             throw replies.shortfall();
         }
-        return replies.answers().values();
+        return replies.answers();
     }
 
-    private Tally promised(Collection<Response> promises, int position) {
-        return Tally.of(
-                promises.stream()
-                        .filter(promise -> promise.getGranted(position))
-                        .toList(),
-                position,
-                majority);
+    private Request.Builder request() {
+        return Request.newBuilder().setEpoch(holders.epoch());
+    }
+
+    private Tally promised(Map<String, Response> promises, int position) {
+        return Tally.of(granted(promises, position), position, holders);
+    }
+
+    private static Map<String, Response> granted(Map<String, Response> answers, int position) {
+        return Maps.filterValues(answers, answer -> answer.getGranted(position));
     }
 
     private void plan(Change change, Tally heard) {
-        boolean allAnswered = heard.votes().size() == holders.size();
-        boolean lost = allAnswered && heard.write().isPresent() && heard.copies() == 0;
+        boolean lost = heard.isOfAll() && heard.write().isPresent() && !heard.hasCopy();
         // A write that only one voted for never existed, and the others are a majority that may decide without it.
         // Repair drops it, because its writer may have died so long ago that nothing would collect it any more.
         boolean abandoned = (lost || change.isRepair())
                 && heard.write().isPresent()
-                && heard.withoutLatestWrite().votes().size() >= majority;
+                && heard.withoutLatestWrite().isOfQuorum();
         Tally tally = abandoned ? heard.withoutLatestWrite() : heard;
 
         Optional<Write> next = change.applyTo(tally.write());
@@ -137,17 +137,16 @@ final class Round {
     }
 
     private void propose() {
-        Request request =
-                Request.newBuilder().setAccept(accept.setBallot(ballot)).build();
+        Request request = request().setAccept(accept.setBallot(ballot)).build();
         Replies replies = new Replies();
-        for (String node : holders) {
+        for (String node : holders.all()) {
             CompletableFuture<?>[] delivered =
                     payloads.stream().map(staged -> staged.settledAt(node)).toArray(CompletableFuture<?>[]::new);
             replies.expect(node, CompletableFuture.allOf(delivered).thenCompose(_ -> peers.call(node, request)));
         }
         awaitMajority(replies, proposing.size(), Replies.STRAGGLER_NANOS, this::isAccepted);
         for (int position = 0; position < proposing.size(); position++) {
-            if (isAccepted(replies.answers().values(), position)) {
+            if (isAccepted(replies.answers(), position)) {
                 proposing.get(position).finish(request.getAccept().getProposals(position));
             } else {
                 left.add(proposing.get(position));
@@ -155,16 +154,16 @@ final class Round {
         }
     }
 
-    private boolean isAccepted(Collection<Response> answers, int position) {
-        return answers.stream().filter(answer -> answer.getGranted(position)).count() >= majority;
+    private boolean isAccepted(Map<String, Response> answers, int position) {
+        return holders.haveAnswered(granted(answers, position));
     }
 
     /** Waits for a majority, and a little for the rest unless the majority were {@code enough} for every key. */
     private void awaitMajority(
-            Replies replies, int keys, long graceNanos, BiPredicate<Collection<Response>, Integer> enough) {
-        if (replies.awaitUntil(answers -> answers.size() >= majority, deadline.remainingNanos())) {
+            Replies replies, int keys, long graceNanos, BiPredicate<Map<String, Response>, Integer> enough) {
+        if (replies.awaitUntil(holders::haveAnswered, deadline.remainingNanos())) {
             replies.awaitUntil(
-                    answers -> IntStream.range(0, keys).allMatch(position -> enough.test(answers.values(), position)),
+                    answers -> IntStream.range(0, keys).allMatch(position -> enough.test(answers, position)),
                     graceNanos);
         } else {
             tooFew = replies;

@@ -12,6 +12,8 @@ enum Section {
     STATE('d'),
     /** Sequence number: a {@code FeedEntry}, one for each row. */
     FEED('f'),
+    /** The one {@code Tenures}. */
+    GROUPS('g'),
     /** File number: nothing. A file that no row names, because it is being uploaded or is yet to be deleted. */
     LOOSE_FILES('l'),
     /** Pack number and offset: the key whose bytes lie there. */

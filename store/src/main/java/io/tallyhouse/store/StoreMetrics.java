@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.search.Search;
 import io.tallyhouse.store.format.FeedEntry;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -54,6 +55,10 @@ final class StoreMetrics {
                         .map(entry -> index.state().getVotes() - entry.getVotesBefore())
                         .orElse(0L));
         age("store.repair.backlog", tags, () -> oldest.get().map(FeedEntry::getAtMs));
+    }
+
+    void forgetPartner(String partner) {
+        Search.in(meters).tag("partner", partner).meters().forEach(meters::remove);
     }
 
     private void age(String name, Tags tags, Supplier<Optional<Long>> sinceMs) {

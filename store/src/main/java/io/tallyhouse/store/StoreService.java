@@ -2,14 +2,16 @@ package io.tallyhouse.store;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.Role;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.transport.Transport;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The object store on one node: a client always, and a holder of copies if the map places any here. */
+/** The object store on one node: a client always, and a holder of copies if it has the role. */
 public final class StoreService implements AutoCloseable {
     private final ObjectStore objects;
     private final @Nullable Holder holder;
@@ -27,9 +29,12 @@ public final class StoreService implements AutoCloseable {
             Settings settings,
             InstantSource clock,
             MeterRegistry meters) {
-        Coordinator coordinator = Coordinator.create(transport, new Placement(cluster.map()), settings, clock);
+        Coordinator coordinator = Coordinator.create(transport, Placement.following(cluster), settings, clock);
         Holder holder = null;
-        if (coordinator.placement().nodes().contains(transport.self())) {
+        if (cluster.map()
+                .node(transport.self())
+                .filter(node -> node.roles().contains(Role.STORE))
+                .isPresent()) {
             holder = new Holder(Disk.open(directory, coordinator, settings), coordinator, settings, meters);
         }
         return new StoreService(new ReplicatedStore(coordinator), holder);
@@ -42,6 +47,16 @@ public final class StoreService implements AutoCloseable {
     /** False while this node may have lost writes, and so takes no part in any decision. */
     public boolean isCaughtUp() {
         return holder == null || holder.isCaughtUp();
+    }
+
+    /** Whether more objects can be moved here. */
+    public boolean hasRoom() {
+        return holder == null || holder.hasRoom();
+    }
+
+    /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
+    public Map<Integer, Long> completeGroups() {
+        return holder == null ? Map.of() : holder.completeGroups();
     }
 
     /** Stops waiting for a node that is gone for good. If this disk is in fact an old copy, objects may be lost. */

@@ -14,13 +14,16 @@ public final class StoreSettings {
             "store.maintenance-interval-ms", 500, "The pause between rounds of repair, purging and compaction");
     public static final Setting<Long> REPAIR_RATE = Setting.bytes(
             "store.repair-bytes-per-second", 100L << 20, "How fast a node fetches missing or damaged copies");
+    public static final Setting<Integer> MOVE_RATE = Setting.count(
+            "store.move-objects-per-second", 5_000, "How fast a node takes on, or drops, objects of groups that move");
+
     public static final Setting<Long> SCRUB_RATE = Setting.bytes(
             "store.scrub-bytes-per-second", 16L << 20, "How fast a node reads its copies to look for damage");
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.seconds(
             "store.scrub-interval-seconds", 86_400, "The pause between the end of one scrub and the next");
 
-    public static final List<Setting<?>> ALL =
-            List.of(REQUEST_TIMEOUT, RESERVED_BYTES, MAINTENANCE_INTERVAL, REPAIR_RATE, SCRUB_RATE, SCRUB_INTERVAL);
+    public static final List<Setting<?>> ALL = List.of(
+            REQUEST_TIMEOUT, RESERVED_BYTES, MAINTENANCE_INTERVAL, REPAIR_RATE, MOVE_RATE, SCRUB_RATE, SCRUB_INTERVAL);
 
     private StoreSettings() {}
 }

@@ -1,31 +1,34 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Vote;
 import io.tallyhouse.store.format.Write;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** What some of a key's holders have voted. */
-record Tally(List<Vote> votes, int majority) {
-    static Tally of(Collection<Response> answers, int position, int majority) {
-        List<Vote> votes = new ArrayList<>(answers.size());
-        for (Response answer : answers) {
-            votes.add(answer.getVotes(position));
-        }
-        return new Tally(votes, majority);
+/** What some of a key's holders have voted, by node. */
+record Tally(Map<String, Vote> votes, Holders holders) {
+    static Tally of(Map<String, Response> answers, int position, Holders holders) {
+        return new Tally(Maps.transformValues(answers, answer -> answer.getVotes(position)), holders);
     }
 
     static boolean isFor(Vote vote, long writeId) {
         return vote.hasWrite() && vote.getWrite().getId() == writeId;
     }
 
+    boolean isOfQuorum() {
+        return holders.haveAnswered(votes);
+    }
+
+    boolean isOfAll() {
+        return votes.size() == holders.all().size();
+    }
+
     Vote latest() {
         Vote latest = Vote.getDefaultInstance();
-        for (Vote vote : votes) {
+        for (Vote vote : votes.values()) {
             latest = vote.getBallot() > latest.getBallot() ? vote : latest;
         }
         return latest;
@@ -37,33 +40,36 @@ record Tally(List<Vote> votes, int majority) {
         return latest.hasWrite() ? Optional.of(latest.getWrite()) : Optional.empty();
     }
 
-    /** Whether a majority cast the latest vote in the same ballot, after which no round can decide otherwise. */
+    /** Whether a quorum cast the latest vote in the same ballot, after which no round can decide otherwise. */
     boolean isDecided() {
         long ballot = latest().getBallot();
-        return count(vote -> vote.getBallot() == ballot) >= majority;
+        return isQuorum(vote -> vote.getBallot() == ballot);
     }
 
-    /** How many hold the bytes of the latest write. */
-    int copies() {
-        long writeId = latest().getWrite().getId();
-        return count(vote -> vote.getHeld() && isFor(vote, writeId));
+    /** Whether any holds the bytes of the latest write. */
+    boolean hasCopy() {
+        return votes.values().stream().anyMatch(holdsLatest());
     }
 
     /** False if the latest vote is for a write whose bytes too few hold. */
     boolean hasEnoughCopies() {
-        return !latest().hasWrite() || copies() >= majority;
+        return !latest().hasWrite() || isQuorum(holdsLatest());
     }
 
     Tally withoutLatestWrite() {
         long writeId = latest().getWrite().getId();
-        return new Tally(votes.stream().filter(vote -> !isFor(vote, writeId)).toList(), majority);
+        return new Tally(Maps.filterValues(votes, vote -> !isFor(vote, writeId)), holders);
     }
 
-    private int count(Predicate<Vote> test) {
-        int count = 0;
-        for (Vote vote : votes) {
-            count += test.test(vote) ? 1 : 0;
-        }
-        return count;
+    private Predicate<Vote> holdsLatest() {
+        long writeId = latest().getWrite().getId();
+        return vote -> vote.getHeld() && isFor(vote, writeId);
+    }
+
+    private boolean isQuorum(Predicate<Vote> test) {
+        return holders.isQuorum(node -> {
+            Vote vote = votes.get(node);
+            return vote != null && test.test(vote);
+        });
     }
 }

@@ -24,18 +24,19 @@ final class Transfer {
 
     private final Peers peers;
     private final String key;
-    private final int majority;
+    private final Holders holders;
     private final long upload = ThreadLocalRandom.current().nextLong();
     private final Map<String, CompletableFuture<Response>> lastCalls = new HashMap<>();
     private final Set<String> receivers;
     private final List<Replies> window = new ArrayList<>();
 
-    Transfer(Peers peers, String key, List<String> nodes) {
+    Transfer(Peers peers, String key, Holders holders) {
         this.peers = peers;
         this.key = key;
-        this.majority = Placement.majorityOf(nodes);
-        this.receivers = new HashSet<>(nodes);
-        nodes.forEach(node -> lastCalls.put(node, CompletableFuture.completedFuture(Response.getDefaultInstance())));
+        this.holders = holders;
+        this.receivers = new HashSet<>(holders.all());
+        receivers.forEach(
+                node -> lastCalls.put(node, CompletableFuture.completedFuture(Response.getDefaultInstance())));
     }
 
     /** Returns the object's size once a majority have synced it. A short chunk is the last. */
@@ -46,7 +47,7 @@ final class Transfer {
             dispatch(size / Blocks.BLOCK_BYTES, chunk, last);
             size += chunk.length;
             if (last) {
-                window.getLast().gather(majority, Long.MAX_VALUE);
+                window.getLast().awaitQuorum(holders);
                 return size;
             }
             keepPace();
@@ -83,7 +84,7 @@ final class Transfer {
     // A node that falls too far behind is left out, and repair gives it the object later.
     private void keepPace() {
         if (window.size() > MAJORITY_LAG_CHUNKS) {
-            window.get(window.size() - 1 - MAJORITY_LAG_CHUNKS).gather(majority, Long.MAX_VALUE);
+            window.get(window.size() - 1 - MAJORITY_LAG_CHUNKS).awaitQuorum(holders);
         }
         if (window.size() > STRAGGLER_LAG_CHUNKS) {
             Replies oldest = window.removeFirst();

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,7 +29,7 @@ final class Uploader {
         this.clock = clock;
     }
 
-    Staged stage(String key, InputStream content, List<String> nodes) {
+    Staged stage(String key, InputStream content, Holders holders) {
         Hasher sha256 = Hashing.sha256().newHasher();
         CRC32C crc32c = new CRC32C();
         Supplier<byte[]> chunks = () -> {
@@ -45,7 +44,7 @@ final class Uploader {
                     Payload.newBuilder().setBlocks(Blocks.frame(key, 0, first)).build();
             return new Staged(describe(first.length, crc32c, sha256), payload, Map.of());
         }
-        Transfer transfer = new Transfer(peers, key, nodes);
+        Transfer transfer = new Transfer(peers, key, holders);
         try {
             long size = transfer.send(first, chunks);
             return new Staged(describe(size, crc32c, sha256), transfer.payload(), transfer.deliveries());

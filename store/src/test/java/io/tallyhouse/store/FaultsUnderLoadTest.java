@@ -4,6 +4,7 @@ import static io.tallyhouse.store.TestCluster.eventually;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ class FaultsUnderLoadTest {
     private final Map<String, Path> backups = new HashMap<>();
     private TestCluster cluster;
     private Workload workload;
+    private boolean moving;
 
     /** {@code -Dstore.seeds=N} runs more. */
     static LongStream seeds() {
@@ -58,21 +60,43 @@ class FaultsUnderLoadTest {
     void noFaultChangesAnAnswer(long seed, @TempDir Path root) throws Exception {
         Random random = new Random(seed);
         cluster = new TestCluster(root, seed % 2 == 0 ? 4 : 3);
+        check(random);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoesOneWhileGroupsMove(long seed, @TempDir Path root) throws Exception {
+        cluster = new TestCluster(root, seed % 2 == 0 ? 4 : 3, 1);
+        moving = true;
+        check(new Random(seed));
+    }
+
+    private void check(Random random) throws Exception {
         cluster.settings.put(StoreSettings.REQUEST_TIMEOUT.key(), "300");
         try (TestCluster _ = cluster.startAll()) {
             workload = new Workload(cluster, history);
             underLoad(random, () -> strikeAll(random));
 
             cluster.awaitRepaired();
+            if (moving) {
+                eventually(() -> assertThat(copies())
+                        .isEqualTo(3.0
+                                * cluster.via("a")
+                                        .list("", "", Integer.MAX_VALUE)
+                                        .size()));
+            }
             cluster.restartWith(TestCluster.CLIENT, StoreSettings.REQUEST_TIMEOUT, 10_000);
             int objects = workload.audit(cluster.via(TestCluster.CLIENT));
             assertThat(history.violations()).isEmpty();
             assertThat(history.deleteCount()).isGreaterThan(50);
-            assertThat(cluster.holders.stream()
-                            .mapToDouble(node -> cluster.metric(node, "store.objects"))
-                            .sum())
-                    .isEqualTo(3.0 * objects);
+            assertThat(copies()).isEqualTo(3.0 * objects);
         }
+    }
+
+    private double copies() {
+        return cluster.holders.stream()
+                .mapToDouble(node -> cluster.metric(node, "store.objects"))
+                .sum();
     }
 
     private void underLoad(Random random, Callable<?> faults) throws Exception {
@@ -109,6 +133,9 @@ class FaultsUnderLoadTest {
         List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
         Collections.shuffle(faults, random);
         for (Fault fault : faults) {
+            if (moving) {
+                beginMove(random);
+            }
             strike(fault, cluster.holders.get(random.nextInt(cluster.holders.size())), random);
             awaitCalls();
             cluster.heal();
@@ -118,8 +145,39 @@ class FaultsUnderLoadTest {
                 eventually(() ->
                         assertThat(cluster.metric(node, "store.copies.wanted")).isZero());
             }
+            if (moving) {
+                endMove(random);
+            }
         }
         return faults;
+    }
+
+    private void beginMove(Random random) {
+        Assignment group = cluster.map().placementGroups().get(random.nextInt(4));
+        List<String> outside =
+                cluster.holders.stream().filter(node -> !group.has(node)).toList();
+        cluster.beginMove(group.members().get(random.nextInt(3)), outside.get(random.nextInt(outside.size())));
+        tellOneByOne(random);
+    }
+
+    private void endMove(Random random) {
+        if (random.nextInt(4) == 0) {
+            cluster.callOffMoves();
+        } else {
+            cluster.endMoves();
+        }
+        tellOneByOne(random);
+    }
+
+    /** Calls go on meanwhile, between nodes whose maps differ. */
+    private void tellOneByOne(Random random) {
+        List<String> nodes = new ArrayList<>(cluster.holders);
+        nodes.add(TestCluster.CLIENT);
+        Collections.shuffle(nodes, random);
+        for (String node : nodes) {
+            cluster.tell(node);
+            LockSupport.parkNanos(random.nextInt(30_000_000));
+        }
     }
 
     private void strike(Fault fault, String node, Random random) throws IOException {

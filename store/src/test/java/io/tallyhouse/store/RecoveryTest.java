@@ -184,7 +184,7 @@ class RecoveryTest extends ThreeNodeTest {
         MoreFiles.deleteRecursively(cluster.directory("b").resolve("index"));
         assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("has lost its index");
 
-        Files.writeString(cluster.directory("b").resolve("FORMAT"), "tallyhouse-store 2");
-        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("has the format 'tallyhouse-store 2'");
+        Files.writeString(cluster.directory("b").resolve("FORMAT"), "tallyhouse-store 99");
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("has the format 'tallyhouse-store 99'");
     }
 }

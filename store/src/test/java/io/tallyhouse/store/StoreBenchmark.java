@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.cluster.Cluster;
-import io.tallyhouse.cluster.ClusterMap;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Futures;
@@ -213,7 +212,7 @@ final class StoreBenchmark {
         Map<String, String> addresses = new HashMap<>();
         transports.forEach((id, each) -> addresses.put(id, "127.0.0.1:" + each.port()));
         transports.values().forEach(each -> each.setPeers(addresses));
-        Cluster cluster = TestCluster.fixed(new ClusterMap(1, List.of(), Map.of(), List.of(NODES)));
+        Cluster cluster = new TestMap(NODES, List.of(NODES));
         meters.put(node, new SimpleMeterRegistry());
         services.put(
                 node,

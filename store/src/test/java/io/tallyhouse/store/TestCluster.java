@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.cluster.ClusterMap;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Failure;
@@ -30,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +42,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -56,7 +59,7 @@ final class TestCluster implements AutoCloseable {
         CompletableFuture<?> release(String from, String to, Request request);
     }
 
-    private record Running(StoreService service, MeterRegistry meters) {}
+    private record Running(StoreService service, MeterRegistry meters, TestMap map) {}
 
     private static final CompletableFuture<?> AT_ONCE = CompletableFuture.completedFuture(null);
 
@@ -68,13 +71,18 @@ final class TestCluster implements AutoCloseable {
     final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
 
     private final Path root;
-    private final ClusterMap map;
+    private volatile ClusterMap map;
     private final Map<String, Running> running = new ConcurrentHashMap<>();
     private volatile Interceptor interceptor = (_, _, _) -> AT_ONCE;
 
     TestCluster(Path root, int size) {
+        this(root, size, 0);
+    }
+
+    /** @param spares further nodes, which hold nothing until groups are moved to them */
+    TestCluster(Path root, int size, int spares) {
         this.root = root;
-        holders = IntStream.range(0, size)
+        holders = IntStream.range(0, size + spares)
                 .mapToObj(node -> Character.toString('a' + node))
                 .toList();
         List<List<String>> groups = IntStream.range(0, 4 * size)
@@ -82,21 +90,56 @@ final class TestCluster implements AutoCloseable {
                         .mapToObj(node -> holders.get(node % size))
                         .toList())
                 .toList();
-        map = new ClusterMap(1, List.of(), Map.of(), groups);
+        map = new TestMap(holders, groups).map();
     }
 
-    static Cluster fixed(ClusterMap map) {
-        return new Cluster() {
-            @Override
-            public ClusterMap map() {
-                return map;
-            }
+    ClusterMap map() {
+        return map;
+    }
 
-            @Override
-            public void watch(Consumer<ClusterMap> listener) {
-                listener.accept(map);
-            }
-        };
+    /** Makes the next version of the map, which a node learns when it starts or from {@link #tell}. */
+    void changeGroups(BiFunction<Assignment, Long, Assignment> change) {
+        long version = map.version() + 1;
+        map = new ClusterMap(
+                version,
+                map.nodes(),
+                Map.of(),
+                Lists.transform(map.placementGroups(), group -> change.apply(group, version)));
+    }
+
+    void tell(String node) {
+        Optional.ofNullable(running.get(node)).ifPresent(up -> up.map().adopt(map));
+    }
+
+    void tellAll() {
+        running.keySet().forEach(this::tell);
+    }
+
+    /** In each group that has the one and lacks the other. */
+    void beginMove(String leaver, String newcomer) {
+        changeGroups((group, version) -> group.has(leaver) && !group.has(newcomer)
+                ? group.movingTo(
+                        Lists.transform(group.members(), node -> node.equals(leaver) ? newcomer : node), version)
+                : group);
+    }
+
+    /** Whether the root group would end every move now. */
+    boolean areMovesComplete() {
+        List<Assignment> groups = map.placementGroups();
+        return IntStream.range(0, groups.size())
+                .filter(group -> groups.get(group).isMoving())
+                .allMatch(group -> groups.get(group).target().stream()
+                        .allMatch(node -> service(node).completeGroups().getOrDefault(group, 0L)
+                                == groups.get(group).epoch()));
+    }
+
+    void endMoves() {
+        eventually(() -> assertThat(areMovesComplete()).isTrue());
+        changeGroups((group, version) -> group.isMoving() ? group.settledOn(group.target(), version) : group);
+    }
+
+    void callOffMoves() {
+        changeGroups((group, version) -> group.isMoving() ? group.settledOn(group.members(), version) : group);
     }
 
     TestCluster startAll() {
@@ -122,9 +165,9 @@ final class TestCluster implements AutoCloseable {
         MeterRegistry meters = new SimpleMeterRegistry();
         InstantSource clock = () -> Instant.now().plus(clockErrors.getOrDefault(node, Duration.ZERO));
         Transport transport = new Intercepted(network.join(node));
-        StoreService service =
-                StoreService.start(directory(node), transport, fixed(map), new Settings(given), clock, meters);
-        running.put(node, new Running(service, meters));
+        TestMap own = new TestMap(map);
+        StoreService service = StoreService.start(directory(node), transport, own, new Settings(given), clock, meters);
+        running.put(node, new Running(service, meters, own));
     }
 
     /** The process ends; the machine stays up. */
@@ -193,7 +236,12 @@ final class TestCluster implements AutoCloseable {
 
     /** The sum over a meter's tags. */
     double metric(String node, String name) {
-        return runningNode(node).meters().get(name).meters().stream()
+        MeterRegistry meters = runningNode(node).meters();
+        // A node that holds nothing has no partner to be behind.
+        Collection<Meter> found = name.startsWith("store.repair.backlog")
+                ? meters.find(name).meters()
+                : meters.get(name).meters();
+        return found.stream()
                 .mapToDouble(meter -> meter.measure().iterator().next().getValue())
                 .sum();
     }

@@ -43,7 +43,8 @@ class LayeringTest {
                             "iceberg",
                             "gateway",
                             "client",
-                            "worker", "query")),
+                            "worker",
+                            "query")),
             entry("bench", List.of("transport", "replication", "cluster", "catalog", "client", "node")));
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()

@@ -19,7 +19,7 @@ import io.tallyhouse.replication.Groups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.IntSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -29,11 +29,11 @@ final class ShardClient {
     private static final int MAX_LANDINGS = 20;
 
     private final Groups groups;
-    private final IntSupplier shardCount;
+    private final ShardCount shardCount;
     private final Policy policy;
     private volatile IntConsumer crowded = _ -> {};
 
-    ShardClient(Groups groups, IntSupplier shardCount, Settings settings) {
+    ShardClient(Groups groups, ShardCount shardCount, Settings settings) {
         this.groups = groups;
         this.shardCount = shardCount;
         this.policy = Policy.newBuilder()
@@ -81,7 +81,7 @@ final class ShardClient {
     }
 
     List<Integer> shards() {
-        return IntStream.rangeClosed(1, shardCount.getAsInt()).boxed().toList();
+        return IntStream.rangeClosed(1, shardCount.known()).boxed().toList();
     }
 
     TableReply execute(TableCommand.Builder command) {
@@ -92,7 +92,9 @@ final class ShardClient {
         ByteString request =
                 ShardSection.TABLES.address(query.setPolicy(policy).build().toByteString());
         return afterLandings(
-                query.getTarget(), 0, () -> Futures.await(parse(groups.query(shardOf(query.getTarget()), request))));
+                query.getTarget(),
+                0,
+                () -> Futures.await(send(query.getTarget(), shard -> groups.query(shard, request))));
     }
 
     /** Begins a staged commit and sees it through. */
@@ -142,23 +144,26 @@ final class ShardClient {
         if (request.size() > Groups.MAX_COMMAND_BYTES) {
             throw Failure.TOO_LARGE.because("the change has over 4 MB of schemas, properties and summaries");
         }
-        int shard = shardOf(command.getTarget());
-        return parse(groups.propose(shard, request)).thenApply(reply -> {
-            if (reply.getCrowded()) {
-                crowded.accept(shard);
-            }
-            return reply;
-        });
+        return send(command.getTarget(), shard -> groups.propose(shard, request))
+                .thenApply(reply -> {
+                    if (reply.getCrowded()) {
+                        crowded.accept(command.getTarget().getShard());
+                    }
+                    return reply;
+                });
     }
 
-    private int shardOf(Target target) {
-        if (target.getShard() > shardCount.getAsInt()) {
-            throw Failure.NO_SUCH_TABLE.because("Table does not exist");
-        }
-        return target.getShard();
-    }
-
-    private static CompletableFuture<TableReply> parse(CompletableFuture<ByteString> reply) {
+    /** A table may be on a shard that is newer than this node's map, so that alone cannot call it absent. */
+    private CompletableFuture<TableReply> send(Target target, IntFunction<CompletableFuture<ByteString>> toShard) {
+        int shard = target.getShard();
+        CompletableFuture<ByteString> reply = shard <= shardCount.known()
+                ? toShard.apply(shard)
+                : shardCount
+                        .latest()
+                        .thenCompose(count -> shard <= count
+                                ? toShard.apply(shard)
+                                : CompletableFuture.failedFuture(
+                                        Failure.NO_SUCH_TABLE.because("Table does not exist")));
         return reply.thenApply(bytes -> Messages.parse(TableReply.parser(), bytes));
     }
 }

@@ -9,7 +9,6 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.replication.Groups;
 import java.security.SecureRandom;
-import java.util.function.IntSupplier;
 
 /** Any node's way to the tables of every shard. */
 public final class TableShards {
@@ -17,7 +16,7 @@ public final class TableShards {
     private final ShardUpkeep upkeep;
     private final Catalog catalog;
 
-    public TableShards(Groups groups, IntSupplier shardCount, ObjectStore store, Settings settings) {
+    public TableShards(Groups groups, ShardCount shardCount, ObjectStore store, Settings settings) {
         this.shards = new ShardClient(groups, shardCount, settings);
         this.upkeep = new ShardUpkeep(shards, settings.get(TableSettings.STEP_ROWS));
         Tables tables = new ShardTables(shards);

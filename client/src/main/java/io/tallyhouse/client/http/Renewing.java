@@ -36,9 +36,14 @@ public final class Renewing<T> {
             return Futures.await(renewal().copy());
         }
         if (current.isPast(0.5)) {
-            var _ = renewal();
+            renewSoon();
         }
         return current.value();
+    }
+
+    /** Fetches another in the background, and keeps this one until then. */
+    public void renewSoon() {
+        var _ = renewal();
     }
 
     /** Call when the server has refused a value, so that the next {@link #get} fetches another. */

@@ -128,6 +128,10 @@ public final class Storage {
             try {
                 return send(current, method, location, headers, body, bytes);
             } catch (RequestException refused) {
+                if (refused.failure() == Failure.UNAVAILABLE || refused.failure() == Failure.UNKNOWN) {
+                    // The nodes that the keys name may have been replaced.
+                    keys.renewSoon();
+                }
                 Instant expiry = current.credentials().expiresAt();
                 if (refused.failure() != Failure.INVALID || Instant.now().isBefore(expiry)) {
                     throw refused;

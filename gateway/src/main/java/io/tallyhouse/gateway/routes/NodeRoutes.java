@@ -4,7 +4,9 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.ClusterStatus;
 import io.tallyhouse.cluster.ClusterStatus.GroupStatus;
@@ -17,6 +19,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 
 /** Health, metrics and the state of the cluster. */
 public record NodeRoutes(NodeView node) implements RouteSet {
@@ -42,7 +45,10 @@ public record NodeRoutes(NodeView node) implements RouteSet {
 
     private Response cluster() {
         ClusterStatus status = node.clusterStatus().get();
-        ObjectNode reply = Json.object().put("map-version", status.mapVersion());
+        ObjectNode reply = Json.object()
+                .put("map-version", status.mapVersion())
+                .put("settled", status.settled())
+                .put("moving-placement-groups", status.movingPlacementGroups());
         reply.putArray("nodes").addAll(Lists.transform(status.nodes(), NodeRoutes::describe));
         reply.set("root", describe(status.root()));
         reply.putArray("shards").addAll(Lists.transform(status.shards(), NodeRoutes::describe));
@@ -55,19 +61,30 @@ public record NodeRoutes(NodeView node) implements RouteSet {
                 .sorted()
                 .map(role -> role.name().toLowerCase(Locale.ROOT))
                 .toList();
-        return Json.object()
+        boolean drained = status.drained() && member.state() == ClusterNode.State.DRAINING;
+        ObjectNode described = Json.object()
                 .put("id", member.id())
                 .put("url", member.url().toString())
                 .put("s3-url", member.s3Url().toString())
+                .put("zone", Strings.emptyToNull(member.zone()))
+                .put("state", drained ? "drained" : member.state().name().toLowerCase(Locale.ROOT))
                 .put("reachable", status.reachable())
-                .set("roles", Json.tree(roles));
+                .put("silent-seconds", status.silence().toSeconds())
+                .put("placement-groups", status.placementGroups())
+                .put("queries", status.queries());
+        described.set("roles", Json.tree(roles));
+        return described.set("figures", Json.tree(new TreeMap<>(status.figures())));
     }
 
     private static ObjectNode describe(GroupStatus group) {
-        return Json.object()
+        Assignment replicas = group.replicas();
+        ObjectNode described = Json.object()
                 .put("id", group.id())
                 .put("leader", group.leader().orElse(null))
                 .put("healthy", group.healthy())
-                .set("replicas", Json.tree(group.replicas()));
+                .put("commands-per-second", Math.round(group.commandsPerSecond()));
+        described.set("replicas", Json.tree(replicas.members()));
+        described.set("moving-to", Json.tree(replicas.isMoving() ? replicas.target() : List.of()));
+        return described.set("lag-entries", Json.tree(new TreeMap<>(group.lagEntries())));
     }
 }

@@ -2,14 +2,17 @@ package io.tallyhouse.node.config;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.tallyhouse.client.Admin;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.Role;
 import java.net.URI;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -22,7 +25,7 @@ public final class Members {
     static final String PREFIX = "member.";
 
     private static final Pattern KEY =
-            Pattern.compile("member\\.([a-zA-Z0-9][a-zA-Z0-9_-]{0,62})\\.(peer-address|url|s3-url|roles)");
+            Pattern.compile("member\\.([a-zA-Z0-9][a-zA-Z0-9_-]{0,62})\\.(peer-address|url|s3-url|roles|zone)");
 
     private Members() {}
 
@@ -37,13 +40,32 @@ public final class Members {
                 s3Url.toString());
     }
 
+    /** One member, from its fields without their prefix. */
+    public static ClusterNode parse(String id, Map<String, String> fields) {
+        if (!KEY.matcher(key(id, "url")).matches()) {
+            throw new IllegalArgumentException("an id is 1 to 63 letters, digits, '_' and '-'");
+        }
+        Map<String, String> lines = new HashMap<>();
+        fields.forEach((field, value) -> lines.put(key(id, field), value));
+        return parse(lines).getFirst();
+    }
+
+    /** The request that adds a member. */
+    public static Admin.NewNode toRequest(ClusterNode node, Optional<String> replaces) {
+        List<String> roles = node.roles().stream()
+                .map(role -> role.name().toLowerCase(Locale.ROOT))
+                .toList();
+        return new Admin.NewNode(
+                node.id(), node.url(), node.s3Url(), node.peerAddress(), roles, node.zone(), replaces.orElse(null));
+    }
+
     static List<ClusterNode> parse(Map<String, String> lines) {
         Set<String> ids = new TreeSet<>();
         for (String key : lines.keySet()) {
             Matcher matcher = KEY.matcher(key);
             if (!matcher.matches()) {
                 throw new IllegalArgumentException(
-                        "unknown setting '%s'; expected member.<id>.peer-address, .url, .s3-url or .roles"
+                        "unknown setting '%s'; expected member.<id>.peer-address, .url, .s3-url, .roles or .zone"
                                 .formatted(key));
             }
             ids.add(matcher.group(1));
@@ -51,10 +73,7 @@ public final class Members {
         List<ClusterNode> members = ids.stream().map(id -> member(id, lines)).toList();
         Set<String> taken = new HashSet<>();
         for (ClusterNode member : members) {
-            for (String address : List.of(
-                    member.peerAddress(),
-                    member.url().getAuthority(),
-                    member.s3Url().getAuthority())) {
+            for (String address : member.addresses()) {
                 if (!taken.add(address)) {
                     throw new IllegalArgumentException("the address " + address + " is given twice");
                 }
@@ -71,7 +90,9 @@ public final class Members {
                         : EnumSet.allOf(Role.class),
                 value(lines, key(id, "peer-address"), Members::hostAndPort, "host:port"),
                 value(lines, key(id, "url"), Members::url, "http://host:port or https://host:port"),
-                value(lines, key(id, "s3-url"), Members::url, "http://host:port or https://host:port"));
+                value(lines, key(id, "s3-url"), Members::url, "http://host:port or https://host:port"),
+                value(lines, key(id, "zone"), Members::zone, "up to 63 letters, digits, '.', '_' and '-'"),
+                ClusterNode.State.ACTIVE);
     }
 
     private static String key(String id, String field) {
@@ -94,6 +115,13 @@ public final class Members {
                 .splitToStream(text.toUpperCase(Locale.ROOT))
                 .map(Role::valueOf)
                 .collect(Collectors.toSet());
+    }
+
+    private static String zone(String text) {
+        if (!text.matches("[a-zA-Z0-9._-]{0,63}")) {
+            throw new IllegalArgumentException("not a plain name");
+        }
+        return text;
     }
 
     private static String hostAndPort(String text) {

@@ -70,6 +70,11 @@ public final class NodeConfig {
         return self;
     }
 
+    /** A node leaves this file when it learns that it has been removed, so that `up` does not start it again. */
+    public Path removalMarker() {
+        return directory.resolve("removed");
+    }
+
     public Path directory() {
         return directory;
     }

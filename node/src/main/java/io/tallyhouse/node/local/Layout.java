@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -47,8 +48,23 @@ record Layout(Path directory) {
         return NodeConfig.read(configFile(node));
     }
 
-    List<String> nodeIds() throws IOException {
-        return ids(config(FIRST_NODE).members().size());
+    /** Every node that the cluster has had. */
+    List<String> nodeIds() {
+        return ids(MAX_NODES).stream()
+                .takeWhile(id -> Files.exists(configFile(id)))
+                .toList();
+    }
+
+    /** Writes one more node's configuration, after {@code admit} has made it a member, and returns its id. */
+    String addNode(Consumer<ClusterNode> admit) throws IOException {
+        int nodes = checkedSize(nodeIds().size() + 1);
+        String id = ids(nodes).getLast();
+        Map<String, String> lines = new HashMap<>(ConfigFile.read(configFile(FIRST_NODE)));
+        lines.putAll(placement(
+                id, nodes, firstPort(), config(FIRST_NODE).self().url().getScheme()));
+        admit.accept(new NodeConfig(configFile(id), lines).self());
+        ConfigFile.write(configFile(id), lines);
+        return id;
     }
 
     int firstPort() throws IOException {
@@ -58,9 +74,7 @@ record Layout(Path directory) {
 
     /** Writes every node's configuration, keeping its secrets and earlier settings, or nothing if any is invalid. */
     void configure(int nodes, int firstPort, Map<String, String> settings) throws IOException {
-        if (nodes < 1 || nodes > MAX_NODES) {
-            throw new IllegalArgumentException("a local cluster has 1 to " + MAX_NODES + " nodes");
-        }
+        checkedSize(nodes);
         if (firstPort < 1 || firstPort > MAX_FIRST_PORT) {
             throw new IllegalArgumentException("the first port must be from 1 to " + MAX_FIRST_PORT);
         }
@@ -102,6 +116,14 @@ record Layout(Path directory) {
             port += PORTS_PER_NODE;
         }
         return lines;
+    }
+
+    private static int checkedSize(int nodes) {
+        if (nodes < 1 || nodes > MAX_NODES) {
+            throw new IllegalArgumentException(
+                    "a local cluster has 1 to " + MAX_NODES + " nodes, removed ones included");
+        }
+        return nodes;
     }
 
     private static List<String> ids(int nodes) {

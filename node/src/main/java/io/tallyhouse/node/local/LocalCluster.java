@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.config.NodeSettings;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
@@ -86,6 +88,15 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** As {@link #addNode}, for a cluster that outlives this process. */
+    public static ClusterFile.Entry addDetached(Path directory, Consumer<ClusterNode> admit) throws IOException {
+        Layout layout = Layout.in(directory);
+        try (FileChannel _ = lock(layout)) {
+            return new LocalCluster(layout, new NodeProcesses(layout, Lifetime.DETACHED, List.of()), () -> {})
+                    .addNode(admit);
+        }
+    }
+
     public static void stopDetached(Path directory) throws IOException {
         List<ClusterFile.Entry> nodes = ClusterFile.read(directory).nodes();
         Layout layout = Layout.in(directory);
@@ -137,6 +148,12 @@ public final class LocalCluster implements AutoCloseable {
             processes.start(node, List.of(options));
             describe();
         }
+    }
+
+    /** Configures the next node, has {@code admit} make it a member, and starts it without waiting for it to serve. */
+    public synchronized ClusterFile.Entry addNode(Consumer<ClusterNode> admit) throws IOException {
+        start(layout.addNode(admit));
+        return nodes().getLast();
     }
 
     /** Starts the nodes that are down and waits until all serve. If that fails, it stops those that it started. */
@@ -192,7 +209,12 @@ public final class LocalCluster implements AutoCloseable {
     private void startThoseDown(Map<String, Long> startedAtLogByte) throws IOException {
         for (ClusterFile.Entry node : nodes()) {
             Path log = layout.logFile(node.id());
-            if (process(node.id()).isEmpty()) {
+            if (process(node.id()).isPresent()) {
+                continue;
+            }
+            if (Files.exists(layout.config(node.id()).removalMarker())) {
+                describe();
+            } else {
                 Long logStart =
                         startedAtLogByte.putIfAbsent(node.id(), log.toFile().length());
                 if (logStart != null) {
@@ -210,6 +232,9 @@ public final class LocalCluster implements AutoCloseable {
         String caFile = null;
         for (String id : layout.nodeIds()) {
             NodeConfig config = layout.config(id);
+            if (Files.exists(config.removalMarker())) {
+                continue;
+            }
             adminToken = config.adminToken();
             caFile = config.tlsSources()
                     .flatMap(PemTls.Sources::authority)

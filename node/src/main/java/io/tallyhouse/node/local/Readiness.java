@@ -36,10 +36,15 @@ final class Readiness implements AutoCloseable {
     Optional<String> obstacle(ClusterFile cluster, boolean redundant) throws InterruptedException {
         for (ClusterFile.Entry node : cluster.nodes()) {
             try {
-                if (redundant) {
+
+                JsonNode status = JSON.readTree(get(node.url().resolve("/admin/v1/cluster"), cluster));
+                boolean active = status.required("nodes")
+                        .valueStream()
+                        .anyMatch(member -> member.path("id").asText().equals(node.id())
+                                && member.path("state").asText().equals("active"));
+                if (redundant && active) {
                     get(node.url().resolve("/health"), cluster);
                 }
-                JsonNode status = JSON.readTree(get(node.url().resolve("/admin/v1/cluster"), cluster));
                 List<String> waiting = status.required("shards")
                         .valueStream()
                         .filter(shard -> redundant ? !shard.path("healthy").asBoolean() : !shard.hasNonNull("leader"))

@@ -47,6 +47,18 @@ final class Followers {
         return caughtUp(this::answers);
     }
 
+    /** By node, how many committed entries it is not known to have. Only for a leader. */
+    Map<String, Long> lagEntries() {
+        RaftState state = node.get().state();
+        Map<String, Long> lags = new HashMap<>();
+        for (RaftEndpoint follower : state.remoteMembers()) {
+            long lag = state.commitIndex()
+                    - state.leaderState().getFollowerState(follower).matchIndex();
+            lags.merge(Models.member(follower).getNode(), Math.max(0, lag), Math::max);
+        }
+        return lags;
+    }
+
     /** As {@link #caughtUp}, by answers from now on: a node that answered a moment ago may be back with no disk. */
     CompletableFuture<List<Member>> rollCall() {
         long startNanos = context.platform().nanoTime();

@@ -128,6 +128,7 @@ final class LeaderDesk {
                 ? Replies.result(standing.get().toBuilder()
                         .clearCaughtUp()
                         .addAllCaughtUp(caughtUp)
+                        .putAllLagEntries(followers.lagEntries())
                         .build()
                         .toByteString())
                 : Replies.NOT_LEADER;

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.Status;
 
 /** Carries out what placement asks for. */
 public final class ReplicaControl implements Replicas {
@@ -94,7 +95,8 @@ public final class ReplicaControl implements Replicas {
                 members.getVotersList().stream().map(Member::getNode).toList(),
                 members.getLearnersList().stream().map(Member::getNode).toList(),
                 leader.getCommitIndex(),
-                leader.getCaughtUpList().containsAll(members.getVotersList()));
+                leader.getCaughtUpList().containsAll(members.getVotersList()),
+                leader.getLagEntriesMap());
     }
 
     private static List<String> checked(List<String> members) {

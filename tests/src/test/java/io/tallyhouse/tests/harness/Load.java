@@ -3,6 +3,7 @@ package io.tallyhouse.tests.harness;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,13 +20,17 @@ public final class Load implements AutoCloseable {
 
     /** Returns once every writer is under way. */
     public Load(TestCluster cluster) {
+        this(cluster, cluster.client());
+    }
+
+    public Load(TestCluster cluster, Tallyhouse client) {
         List<Table> tables = new ArrayList<>();
         List<TestNode> wanted = new ArrayList<>();
         for (int round = 0; round < TABLES_PER_LEADER; round++) {
             wanted.addAll(cluster.nodes());
         }
         while (!wanted.isEmpty()) {
-            Tenant tenant = cluster.client().tenant(cluster.newTenant());
+            Tenant tenant = client.tenant(cluster.newTenant());
             // Compaction would add snapshots that no writer was told of.
             Table table = tenant.createTable(
                     TableIdentifier.of(Events.NAMESPACE, "load"),

@@ -8,6 +8,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.node.config.Members;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
@@ -18,8 +19,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -63,6 +66,24 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     public List<TestNode> nodes() {
         return nodes;
+    }
+
+    /** Adds and starts a node, without waiting for it. The one that it replaces is no longer among the nodes. */
+    public TestNode addNode(Optional<TestNode> replaced) throws IOException {
+        TestNode added =
+                testNode(cluster.addNode(node -> admin().addNode(Members.toRequest(node, replaced.map(TestNode::id)))));
+        nodes = Stream.concat(nodes.stream(), Stream.of(added)).toList();
+        replaced.ifPresent(this::forget);
+        return added;
+    }
+
+    public void removeNode(TestNode node) {
+        admin().removeNode(node.id());
+        forget(node);
+    }
+
+    private void forget(TestNode node) {
+        nodes = otherThan(node);
     }
 
     public TestNode node(String id) {

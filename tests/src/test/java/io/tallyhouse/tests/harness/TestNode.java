@@ -39,6 +39,10 @@ public final class TestNode {
         return Path.of(entry.dir());
     }
 
+    public boolean isRunning() {
+        return cluster.process(id()).isPresent();
+    }
+
     /** {@code kill -9}, returning once the process is gone. */
     public void kill() {
         cluster.process(id()).ifPresent(process -> {

@@ -1,0 +1,43 @@
+package io.tallyhouse.cluster;
+
+import java.time.Duration;
+import java.util.List;
+
+/** What planning may assume of the nodes. */
+record Conditions(Liveness liveness, Duration replaceAfter) {
+    /** Commands a second that cost a node about as much as holding one more idle shard. */
+    private static final double COMMANDS_PER_SHARE = 500;
+
+    private static final Duration MOVE_PATIENCE = Duration.ofMinutes(1);
+
+    boolean isUp(String node) {
+        return liveness.isUp(node);
+    }
+
+    boolean isDead(String node) {
+        return liveness.silence(node).compareTo(replaceAfter) > 0;
+    }
+
+    /** Whether a move that needs the node should stop waiting for it. */
+    boolean stallsMoves(String node) {
+        return isDead(node) || liveness.silence(node).compareTo(MOVE_PATIENCE) > 0;
+    }
+
+    boolean canTakeMore(ClusterNode node) {
+        return node.isActive() && liveness.of(node.id()).getFit();
+    }
+
+    /** Evening out is optional, so it waits while a node is in trouble from which it may recover. */
+    boolean areCalm(List<ClusterNode> nodes) {
+        return nodes.stream().allMatch(node -> !node.isActive() || canTakeMore(node) || isDead(node.id()));
+    }
+
+    /** What a replicated group's commands add to its weight. */
+    double traffic(int group) {
+        return liveness.commandsPerSecond(group) / COMMANDS_PER_SHARE;
+    }
+
+    boolean hasAllOf(String node, int placementGroup, long epoch) {
+        return liveness.of(node).getCompletePlacementGroupsOrDefault(placementGroup, 0) == epoch;
+    }
+}

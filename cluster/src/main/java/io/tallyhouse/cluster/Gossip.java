@@ -1,0 +1,87 @@
+package io.tallyhouse.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.cluster.wire.ClusterCall;
+import io.tallyhouse.cluster.wire.Heartbeat;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Calls between nodes. A heartbeat tells how its sender is, and its answer brings any newer map, so maps spread whether
+ * or not the root group is up.
+ */
+final class Gossip {
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration VOUCH_TIMEOUT = Duration.ofSeconds(20);
+
+    private final Transport transport;
+    private final MapKeeper keeper;
+    private final Liveness liveness;
+    private final Executor threads;
+
+    /** @param threads for work that blocks */
+    Gossip(Transport transport, MapKeeper keeper, Liveness liveness, Executor threads) {
+        this.transport = transport;
+        this.keeper = keeper;
+        this.liveness = liveness;
+        this.threads = threads;
+    }
+
+    void serve(Runnable vouch) {
+        transport.onCall(Service.CLUSTER, (node, bytes) -> {
+            ClusterCall call = StoredMaps.parse(ClusterCall.parser(), bytes);
+            return switch (call.getKindCase()) {
+                case HEARTBEAT -> completedFuture(hear(node, call.getHeartbeat()));
+                case MAP -> inBackground(() -> keeper.adopt(call.getMap()));
+                case VOUCH -> inBackground(vouch);
+                case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the cluster call");
+            };
+        });
+    }
+
+    /** Completes with whether the node answered, once any newer map of its has been adopted. */
+    CompletableFuture<Boolean> beat(String node, Heartbeat heartbeat) {
+        return call(node, ClusterCall.newBuilder().setHeartbeat(heartbeat), TIMEOUT)
+                .thenCompose(map -> map.isEmpty() ? completedFuture(map) : inBackground(() -> keeper.adopt(map)))
+                .handle((_, problem) -> problem == null);
+    }
+
+    /** Saves the other nodes the wait for their next heartbeat, in which store calls between them may be refused. */
+    void spread(ByteString map) {
+        for (ClusterNode node : keeper.topology().nodes()) {
+            if (!node.id().equals(transport.self())) {
+                var _ = call(node.id(), ClusterCall.newBuilder().setMap(map), TIMEOUT);
+            }
+        }
+    }
+
+    void vouch(String node) {
+        Futures.await(call(node, ClusterCall.newBuilder().setVouch(true), VOUCH_TIMEOUT));
+    }
+
+    private ByteString hear(String node, Heartbeat heartbeat) {
+        Topology own = keeper.topology();
+        if (own.node(node).isPresent()) {
+            liveness.hear(node, heartbeat);
+        }
+        return own.version() > heartbeat.getMapVersion()
+                ? StoredMaps.toStored(own).toByteString()
+                : ByteString.EMPTY;
+    }
+
+    private CompletableFuture<ByteString> call(String node, ClusterCall.Builder call, Duration timeout) {
+        return transport.call(node, Service.CLUSTER, call.build().toByteString(), timeout);
+    }
+
+    private CompletableFuture<ByteString> inBackground(Runnable task) {
+        return CompletableFuture.runAsync(task, threads).thenApply(_ -> ByteString.EMPTY);
+    }
+}

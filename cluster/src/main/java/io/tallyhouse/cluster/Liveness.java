@@ -1,0 +1,56 @@
+package io.tallyhouse.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhouse.cluster.wire.Heartbeat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What each member last said, and for how long this node has listened without hearing more. Thread-safe. */
+final class Liveness {
+    private static final Duration UP_WITHIN = Duration.ofSeconds(3);
+
+    private final Map<String, Heartbeat> latest = new HashMap<>();
+    private final Map<String, Duration> silences = new HashMap<>();
+
+    synchronized void hear(String node, Heartbeat heartbeat) {
+        latest.put(node, heartbeat);
+        silences.put(node, Duration.ZERO);
+    }
+
+    /** Silence is counted in rounds and not by the clock, so that a node that was paused blames nobody. */
+    synchronized void listened(Duration round, List<String> members) {
+        latest.keySet().retainAll(members);
+        silences.keySet().retainAll(members);
+        members.forEach(node -> silences.merge(node, round, Duration::plus));
+    }
+
+    synchronized Duration silence(String node) {
+        return silences.getOrDefault(node, Duration.ZERO);
+    }
+
+    synchronized boolean isUp(String node) {
+        return latest.containsKey(node) && silence(node).compareTo(UP_WITHIN) <= 0;
+    }
+
+    /** A node that is not up says nothing. */
+    synchronized Heartbeat of(String node) {
+        return isUp(node) ? requireNonNull(latest.get(node)) : Heartbeat.getDefaultInstance();
+    }
+
+    /** Whether the node, knowing this version of the map, runs no queries; or is down, and so cannot. */
+    synchronized boolean isIdle(String node, long version) {
+        return isUp(node)
+                ? of(node).getWork() == 0 && of(node).getMapVersion() >= version
+                : silence(node).compareTo(UP_WITHIN) > 0;
+    }
+
+    synchronized double commandsPerSecond(int group) {
+        return latest.keySet().stream()
+                .mapToDouble(node -> of(node).getCommandsPerSecondOrDefault(group, 0))
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,21 @@
+package io.tallyhouse.cluster;
+
+import java.util.Map;
+
+/** What the cluster needs of the rest of this node. Any call may block briefly. */
+public interface LocalParts {
+    /** Whether the node has caught up and has room, so that more can be moved to it. */
+    boolean isFit();
+
+    /** How many queries a drain must still wait for. */
+    int work();
+
+    /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
+    Map<Integer, Long> completePlacementGroups();
+
+    /** Sizes and backlogs, for operators. */
+    Map<String, Double> figures();
+
+    /** Takes an operator's word that the disk is no old copy. */
+    void vouch();
+}

@@ -1,0 +1,46 @@
+package io.tallyhouse.cluster;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.cluster.wire.MapQuery;
+import io.tallyhouse.cluster.wire.RootCommand;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.replication.Groups;
+import java.util.function.UnaryOperator;
+
+/** Reads and changes the map in the root group, from any node. Calls block. */
+record Root(Groups groups, MapKeeper keeper, Gossip gossip) {
+    private static final int MAX_RACES = 20;
+
+    /** At least as new as every change that was acknowledged before the call. */
+    Topology latest() {
+        MapQuery query = MapQuery.newBuilder()
+                .setKnownVersion(keeper.topology().version())
+                .build();
+        keeper.adopt(Futures.await(groups.query(Groups.ROOT, query.toByteString())));
+        return keeper.topology();
+    }
+
+    /** Applies {@code edit} to the latest map, and again if another change came between. */
+    void change(UnaryOperator<Topology> edit) {
+        for (int race = 0; race < MAX_RACES; race++) {
+            Topology before = latest();
+            Topology edited = edit.apply(before);
+            if (edited.equals(before) || replace(edited)) {
+                return;
+            }
+        }
+        throw Failure.UNAVAILABLE.because("other changes to the cluster kept overtaking this one");
+    }
+
+    /** False if the version that was edited is no longer the latest. */
+    boolean replace(Topology edited) {
+        Topology next = edited.asNextVersion();
+        RootCommand command =
+                RootCommand.newBuilder().setReplace(StoredMaps.toStored(next)).build();
+        ByteString result = Futures.await(groups.propose(Groups.ROOT, command.toByteString()));
+        gossip.spread(result);
+        keeper.adopt(result);
+        return StoredMaps.parse(result).equals(next);
+    }
+}

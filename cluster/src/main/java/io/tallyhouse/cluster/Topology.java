@@ -1,0 +1,94 @@
+package io.tallyhouse.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The whole of the root group's state, of which a {@link ClusterMap} is the part that other modules see.
+ *
+ * @param groups the root group, then each shard
+ * @param openShards how many shards may be used; later ones are still being founded
+ * @param removed ids that are never used again, so that a removed node cannot come back as another
+ */
+record Topology(
+        long version,
+        List<ClusterNode> nodes,
+        List<Assignment> groups,
+        int openShards,
+        List<Assignment> placementGroups,
+        List<String> removed) {
+    /** What a node knows before it has heard from any other. */
+    static final Topology NONE = new Topology(0, List.of(), List.of(), 0, List.of(), List.of());
+
+    Topology {
+        nodes = List.copyOf(nodes);
+        groups = List.copyOf(groups);
+        placementGroups = List.copyOf(placementGroups);
+        removed = List.copyOf(removed);
+    }
+
+    ClusterMap toMap() {
+        return new ClusterMap(
+                version,
+                nodes,
+                IntStream.rangeClosed(1, openShards)
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                shard -> shard, shard -> groups.get(shard).everyone())),
+                placementGroups);
+    }
+
+    Optional<ClusterNode> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findAny();
+    }
+
+    List<ClusterNode> nodesWith(Role role) {
+        return nodes.stream().filter(node -> node.roles().contains(role)).toList();
+    }
+
+    Stream<Assignment> assignments() {
+        return Stream.concat(groups.stream(), placementGroups.stream());
+    }
+
+    boolean isEmptied(String node) {
+        return assignments().noneMatch(group -> group.has(node));
+    }
+
+    /** The version that a change made to this one will have. */
+    long nextVersion() {
+        return version + 1;
+    }
+
+    Topology asNextVersion() {
+        return new Topology(nextVersion(), nodes, groups, openShards, placementGroups, removed);
+    }
+
+    /** Adds the node, or replaces the one with its id. */
+    Topology with(ClusterNode node) {
+        List<ClusterNode> changed = Stream.concat(othersThan(node.id()).stream(), Stream.of(node))
+                .sorted(Comparator.comparing(ClusterNode::id))
+                .toList();
+        return new Topology(version, changed, groups, openShards, placementGroups, removed);
+    }
+
+    Topology without(String node) {
+        List<String> gone = Stream.concat(removed.stream(), Stream.of(node)).toList();
+        return new Topology(version, othersThan(node), groups, openShards, placementGroups, gone);
+    }
+
+    Topology withGroups(List<Assignment> changed, int open) {
+        return new Topology(version, nodes, changed, open, placementGroups, removed);
+    }
+
+    Topology withPlacementGroups(List<Assignment> changed) {
+        return new Topology(version, nodes, groups, openShards, changed, removed);
+    }
+
+    private List<ClusterNode> othersThan(String id) {
+        return nodes.stream().filter(node -> !node.id().equals(id)).toList();
+    }
+}
