@@ -39,7 +39,7 @@ final class Timers {
 
     static void set(TableEdit table, long timeMs, Action action, byte[] subject) {
         table.put(key(table, timeMs, action, subject), TableEdit.NO_VALUE);
-        table.tidyBy(timeMs + 1);
+        expect(table, timeMs);
     }
 
     static void deleteRowAt(TableEdit table, long timeMs, Key row) {
@@ -52,9 +52,18 @@ final class Timers {
 
     /** Runs the timers whose time has passed, and plans the next tidying for the rest. */
     static void fire(TableEdit table, StepBudget budget) {
+        long nextMs = table.row.getNextTimerMs();
+        if (nextMs == 0) {
+            return;
+        }
+        if (nextMs >= table.now.logTimeMs()) {
+            expect(table, nextMs);
+            return;
+        }
+        table.row.clearNextTimerMs();
         for (Row timer : table.take(table.key(RowKind.TIMER), budget.left() + 1)) {
             if (timer.number() >= table.now.logTimeMs() || budget.isSpent()) {
-                table.tidyBy(timer.number() + 1);
+                expect(table, timer.number());
                 return;
             }
             budget.spend(1);
@@ -71,6 +80,11 @@ final class Timers {
                 case DROP_IF_UNNAMED -> Names.dropIfUnnamed(table);
             }
         }
+    }
+
+    private static void expect(TableEdit table, long timeMs) {
+        table.row.setNextTimerMs(DueQueues.sooner(table.row.getNextTimerMs(), timeMs));
+        table.tidyBy(timeMs + 1);
     }
 
     private static Key key(TableView table, long timeMs, Action action, byte[] subject) {
