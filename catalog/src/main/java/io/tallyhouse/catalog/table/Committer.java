@@ -70,13 +70,8 @@ final class Committer implements Commits {
 
     @Override
     public Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys) {
-        if (keys.isEmpty()) {
-            return Optional.empty();
-        }
         try {
-            TableReply reply = shards.read(query(target(table))
-                    .setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys)));
-            return reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty();
+            return lookUp(table, keys);
         } catch (RequestException failed) {
             if (failed.failure() == Failure.NO_SUCH_TABLE) {
                 return Optional.empty();
@@ -119,15 +114,24 @@ final class Committer implements Commits {
                     try {
                         land = prepare(table.id(), commit, revived, checkedAtIndex);
                     } catch (RequestException refused) {
-                        // The files of a commit that landed may have been compacted and collected since.
+                        // The files of a commit that landed may have been collected since, even with the table.
                         CommitResult first =
-                                firstAnswer(table.id(), commit.getKeysList()).orElseThrow(() -> refused);
+                                lookUp(table.id(), commit.getKeysList()).orElseThrow(() -> refused);
                         return TableReply.newBuilder().setResult(first).build();
                     }
                     TableCommand.Builder command = command(target(table)).setLand(land);
                     return land.getStage() == 0 ? shards.execute(command) : shards.land(command);
                 })
                 .getResult();
+    }
+
+    private Optional<CommitResult> lookUp(TableId table, List<RequestKey> keys) {
+        if (keys.isEmpty()) {
+            return Optional.empty();
+        }
+        TableReply reply = shards.read(
+                query(target(table)).setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys)));
+        return reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty();
     }
 
     private TableCommand.Land prepare(TableId table, Commit commit, boolean revived, long checkedAtIndex) {
