@@ -20,6 +20,8 @@ public final class ReplicationSettings {
             Setting.bytes("replication.log-held-bytes", 8L << 30, "Most log kept for replicas that are catching up");
     public static final Setting<Long> COPY_BYTES_PER_SECOND = Setting.bytes(
             "replication.copy-bytes-per-second", 100L << 20, "How fast this node copies rows from others");
+    public static final Setting<Long> RESERVED_BYTES = Setting.bytes(
+            "replication.reserved-bytes", 256L << 20, "Free space below which the replicas' disk counts as full");
     public static final Setting<Duration> LEADER_TIMEOUT =
             Setting.millis("replication.leader-timeout-ms", 1000, "Silence after which a connected leader is replaced");
 
@@ -30,6 +32,7 @@ public final class ReplicationSettings {
             LOG_RETAINED_BYTES,
             LOG_HELD_BYTES,
             COPY_BYTES_PER_SECOND,
+            RESERVED_BYTES,
             LEADER_TIMEOUT);
 
     private ReplicationSettings() {}

@@ -74,9 +74,12 @@ public final class GroupLog {
     }
 
     public void syncNow() throws IOException {
-        if (!writer.sync()) {
-            throw new IOException("the shared log has failed");
-        }
+        writer.sync();
+    }
+
+    /** The disk takes no writes, so whatever waits for a sync would only pile up. */
+    public boolean isFailing() {
+        return writer.isFailing();
     }
 
     /** The disk is so far behind that no more entries should be taken. */

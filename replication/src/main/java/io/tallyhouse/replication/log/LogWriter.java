@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Group commit: whatever all groups append during one sync shares the next. Appending never waits for the disk. */
 final class LogWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
     /** Makes one frame durable. */
@@ -21,22 +23,20 @@ final class LogWriter {
 
     private final Sink sink;
     private final Executor thread;
-    private final Consumer<IOException> onFailure;
     private final Object syncLock = new Object();
     private Frame filling = new Frame();
-    private Frame idle = new Frame();
+    private Frame storing = new Frame();
     private List<Waiter> waiters = new ArrayList<>();
     private long fillingPosition;
-    private boolean failed;
+    private volatile boolean failing;
     private volatile long syncedEnd;
     private volatile boolean backlogged;
 
-    LogWriter(long end, Sink sink, Executor thread, Consumer<IOException> onFailure) {
+    LogWriter(long end, Sink sink, Executor thread) {
         this.fillingPosition = end;
         this.syncedEnd = end;
         this.sink = sink;
         this.thread = thread;
-        this.onFailure = onFailure;
     }
 
     /** Returns the records' positions. They share a frame, so a crash keeps all or none. */
@@ -51,7 +51,7 @@ final class LogWriter {
             backlogged = filling.size() > MAX_BACKLOG_BYTES;
         }
         if (first) {
-            thread.execute(this::sync);
+            syncSoon();
         }
         return positions;
     }
@@ -77,48 +77,73 @@ final class LogWriter {
         return backlogged;
     }
 
-    /** Makes all appended records durable. After one failure it never succeeds: the kernel may have dropped pages. */
-    boolean sync() {
-        List<Waiter> due;
-        synchronized (syncLock) {
-            if (failed) {
-                return false;
+    /** The last write or sync failed. */
+    boolean isFailing() {
+        return failing;
+    }
+
+    /** Makes all appended records durable. */
+    void sync() throws IOException {
+        List<Waiter> due = new ArrayList<>();
+        try {
+            synchronized (syncLock) {
+                storeFrames(due);
             }
-            try {
-                due = storeFrame();
-            } catch (IOException problem) {
-                failed = true;
-                onFailure.accept(problem);
-                return false;
-            }
+        } finally {
+            due.forEach(waiter -> waiter.task().run());
         }
-        due.forEach(waiter -> waiter.task().run());
+    }
+
+    void syncSoon() {
+        thread.execute(() -> {
+            try {
+                sync();
+            } catch (IOException problem) {
+                LOG.debug("The shared log still cannot be written", problem);
+            }
+        });
+    }
+
+    /** A frame that failed is written again whole, because the kernel may have dropped its pages. */
+    private void storeFrames(List<Waiter> due) throws IOException {
+        try {
+            if (!storing.isEmpty()) {
+                store(due);
+            }
+            if (takeFilled()) {
+                store(due);
+            }
+            failing = false;
+        } catch (IOException problem) {
+            if (!failing) {
+                LOG.warn("The shared log cannot be written, and will try again: {}", problem.toString());
+            }
+            failing = true;
+            throw problem;
+        }
+    }
+
+    private synchronized boolean takeFilled() {
+        if (filling.isEmpty()) {
+            return false;
+        }
+        Frame empty = storing;
+        storing = filling;
+        filling = empty;
+        fillingPosition += storing.size();
+        backlogged = false;
         return true;
     }
 
-    private List<Waiter> storeFrame() throws IOException {
-        Frame frame;
-        long end;
-        synchronized (this) {
-            if (filling.isEmpty()) {
-                return List.of();
-            }
-            frame = filling;
-            filling = idle;
-            idle = frame;
-            fillingPosition += frame.size();
-            end = fillingPosition;
-            backlogged = false;
-        }
-        sink.store(end - frame.size(), frame);
-        frame.reset();
-        List<Waiter> due = new ArrayList<>();
+    private void store(List<Waiter> due) throws IOException {
+        long end = syncedEnd + storing.size();
+        sink.store(syncedEnd, storing);
+        storing.reset();
         List<Waiter> later = new ArrayList<>();
         synchronized (this) {
             syncedEnd = end;
             waiters.forEach(waiter -> (waiter.position() < end ? due : later).add(waiter));
             waiters = later;
         }
-        return due;
     }
 }

@@ -36,7 +36,8 @@ final class Segments implements Closeable {
         for (Path file : Disk.list(directory)) {
             String name = file.getFileName().toString();
             if (name.endsWith(SUFFIX)) {
-                open(Long.parseLong(name.substring(0, name.length() - SUFFIX.length())));
+                long start = Long.parseLong(name.substring(0, name.length() - SUFFIX.length()));
+                files.put(start, open(start));
             }
         }
         if (files.isEmpty()) {
@@ -125,15 +126,19 @@ final class Segments implements Closeable {
         if (Files.exists(spare)) {
             Files.move(spare, path(start), StandardCopyOption.ATOMIC_MOVE);
         }
-        open(start);
-        Disk.sync(directory);
+        FileChannel file = open(start);
+        try {
+            Disk.sync(directory);
+        } catch (IOException problem) {
+            file.close();
+            throw problem;
+        }
+        files.put(start, file);
     }
 
-    private void open(long start) throws IOException {
-        files.put(
-                start,
-                FileChannel.open(
-                        path(start), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+    private FileChannel open(long start) throws IOException {
+        return FileChannel.open(
+                path(start), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
     private Path path(long start) {

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -27,7 +26,6 @@ public final class SharedLog implements Closeable {
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
 
     private final Map<Integer, GroupLog> groups = new ConcurrentHashMap<>();
-    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
     private final Platform platform;
     private final Segments segments;
     private final DiskMark mark;
@@ -78,7 +76,7 @@ public final class SharedLog implements Closeable {
             throw damage;
         }
         mark = new DiskMark(directory);
-        writer = new LogWriter(end, this::store, platform.logWriter(), failure::complete);
+        writer = new LogWriter(end, this::store, platform.logWriter());
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
         // The mark is the run's random id plus the synced position. It must be from this log's last run, because a copy
         // that was written to separately can be longer and still lack records.
@@ -90,9 +88,15 @@ public final class SharedLog implements Closeable {
         return groups.computeIfAbsent(group, _ -> groupLog(group, new GroupRecords()));
     }
 
-    /** Completes if a write or sync fails, after which nothing more becomes durable. */
-    public CompletableFuture<IOException> failure() {
-        return failure;
+    /** The last write or sync failed. Nothing becomes durable until a later one succeeds. */
+    public boolean isFailing() {
+        return writer.isFailing();
+    }
+
+    public void retryIfFailing() {
+        if (isFailing()) {
+            writer.syncSoon();
+        }
     }
 
     public long sizeBytes() {
@@ -126,9 +130,12 @@ public final class SharedLog implements Closeable {
 
     @Override
     public void close() throws IOException {
-        writer.sync();
-        segments.close();
-        mark.close();
+        try (segments;
+                mark) {
+            if (!isFailing()) {
+                writer.sync();
+            }
+        }
     }
 
     /** The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. */
@@ -145,9 +152,7 @@ public final class SharedLog implements Closeable {
 
     private void recordRun() throws IOException {
         writer.append(List.of(LogRecord.newBuilder().setRunId(runId).build()));
-        if (!writer.sync()) {
-            throw new IOException("the shared log has failed", failure.getNow(null));
-        }
+        writer.sync();
     }
 
     private void store(long position, Frame frame) throws IOException {

@@ -10,6 +10,7 @@ import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
+import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +29,17 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
     private final Supplier<RaftNodeImpl> node;
     private Members members;
     private long bytesSinceTrim;
+    private boolean removed;
 
     Applier(ApplyQueue queue, Members members, Supplier<RaftNodeImpl> node) {
         this.queue = queue;
         this.members = members;
         this.node = node;
+    }
+
+    /** MicroRaft stops at this member's removal, even if a later entry has added it again. */
+    boolean passedOwnRemoval() {
+        return removed;
     }
 
     @Override
@@ -41,6 +48,8 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
         Entry entry = Models.entry(state.log().getLogEntry(index));
         if (entry.hasChange()) {
             members = entry.getChange().getMembers();
+            removed |= entry.getChange().getKind() == MemberChange.Kind.REMOVE
+                    && entry.getChange().getMember().equals(Models.member(state.localEndpoint()));
         }
         bytesSinceTrim += entry.getSerializedSize();
         if (index % SNAPSHOT_INTERVAL == 0 || bytesSinceTrim > KEPT_BYTES) {

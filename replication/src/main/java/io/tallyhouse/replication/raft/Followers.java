@@ -42,9 +42,12 @@ final class Followers {
         return answeredSince(follower, context.platform().nanoTime() - LATELY.toNanos());
     }
 
-    /** The leader, and the members that answered it lately and lack little; empty on a follower. */
+    /** The leader, and the members that answered it lately, lack little and know the membership; empty on a follower. */
     List<Member> caughtUp() {
-        return caughtUp(this::answers);
+        RaftState state = node.get().state();
+        long nearly =
+                Math.max(state.committedGroupMembers().getLogIndex(), state.commitIndex() - NEARLY_CAUGHT_UP_ENTRIES);
+        return withLeader(follower -> answers(follower) && holds(follower, nearly));
     }
 
     /** By node, how many committed entries it is not known to have. Only for a leader. */
@@ -59,43 +62,45 @@ final class Followers {
         return lags;
     }
 
-    /** As {@link #caughtUp}, by answers from now on: a node that answered a moment ago may be back with no disk. */
+    /**
+     * The members that have all that is committed now, by answers from now on: a node that answered a moment ago may
+     * be back with no disk, and an old disk that lacks one entry has not made up for its loss.
+     */
     CompletableFuture<List<Member>> rollCall() {
         long startNanos = context.platform().nanoTime();
+        long commitIndex = node.get().state().commitIndex();
         // A read makes MicroRaft write to every follower at once.
         var _ = node.get().query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
         CompletableFuture<List<Member>> result = new CompletableFuture<>();
-        awaitAnswers(startNanos, result);
+        await(startNanos, follower -> answeredSince(follower, startNanos) && holds(follower, commitIndex), result);
         return result;
     }
 
-    private void awaitAnswers(long startNanos, CompletableFuture<List<Member>> result) {
-        Predicate<RaftEndpoint> answered = follower -> answeredSince(follower, startNanos);
+    private void await(long startNanos, Predicate<RaftEndpoint> present, CompletableFuture<List<Member>> result) {
         if (context.platform().nanoTime() - startNanos > LATELY.toNanos()
                 || node.get().state().remoteMembers().stream()
                         .filter(this::answers)
-                        .allMatch(answered)) {
-            result.complete(caughtUp(answered));
+                        .allMatch(present)) {
+            result.complete(withLeader(present));
         } else {
-            context.loop().schedule(() -> awaitAnswers(startNanos, result), POLL);
+            context.loop().schedule(() -> await(startNanos, present, result), POLL);
         }
     }
 
-    private List<Member> caughtUp(Predicate<RaftEndpoint> answered) {
+    private List<Member> withLeader(Predicate<RaftEndpoint> followers) {
         RaftState state = node.get().state();
-        LeaderState leadership = state.leaderState();
-        if (leadership == null) {
-            return List.of();
-        }
-        long nearly = Math.max(1, state.commitIndex() - NEARLY_CAUGHT_UP_ENTRIES);
-        return Stream.concat(
-                        Stream.of(state.localEndpoint()),
-                        state.remoteMembers().stream()
-                                .filter(answered)
-                                .filter(follower ->
-                                        leadership.getFollowerState(follower).matchIndex() >= nearly))
-                .map(Models::member)
-                .toList();
+        return state.leaderState() == null
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(state.localEndpoint()),
+                                state.remoteMembers().stream().filter(followers))
+                        .map(Models::member)
+                        .toList();
+    }
+
+    private boolean holds(RaftEndpoint follower, long index) {
+        LeaderState leadership = node.get().state().leaderState();
+        return leadership != null && leadership.getFollowerState(follower).matchIndex() >= Math.max(1, index);
     }
 
     private boolean answeredSince(RaftEndpoint follower, long sinceNanos) {

@@ -17,6 +17,7 @@ public record GroupContext(
         Transport transport,
         Platform platform,
         WallClock wallClock,
+        FullDisks disks,
         Duration leaderTimeout,
         MeterRegistry metrics) {
     public Loop loop() {

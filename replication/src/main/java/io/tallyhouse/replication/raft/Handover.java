@@ -41,7 +41,8 @@ final class Handover {
             return completedFuture(Replies.DONE);
         }
         Optional<RaftEndpoint> successor = followers.caughtUp().stream()
-                .filter(member -> member.getNode().equals(target))
+                .filter(member ->
+                        member.getNode().equals(target) && !context.disks().isFull(target))
                 .map(Models::endpoint)
                 .filter(node.getCommittedMembers()::isVotingMember)
                 .findFirst();
@@ -86,7 +87,7 @@ final class Handover {
     private Reply refusal(String target) {
         return Replies.failure(
                 Failure.UNAVAILABLE,
-                "%s is not ready to lead group %d: it must be a voter that is caught up"
+                "%s is not ready to lead group %d: it must be a voter that is caught up and has room"
                         .formatted(target, context.group()));
     }
 }

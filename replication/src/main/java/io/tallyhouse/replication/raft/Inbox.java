@@ -110,13 +110,13 @@ final class Inbox {
             case VOTE -> campaign(sender, envelope, envelope.getVote());
             case HANDOVER_VOTE -> campaign(sender, envelope, envelope.getHandoverVote());
             case TAKE_OVER -> campaign(sender, envelope, envelope.getTakeOver());
-            case BODY_NOT_SET -> null;
+            case DISK_FULL, BODY_NOT_SET -> null;
         };
     }
 
     private @Nullable RaftMessage append(RaftEndpoint sender, Envelope envelope) {
         Append append = envelope.getAppend();
-        if (append.getEntriesCount() > 0 && (context.log().isBacklogged() || applying.isBacklogged())) {
+        if (append.getEntriesCount() > 0 && (context.log().isBacklogged() || applying.isBacklogged() || sparesDisk())) {
             return null;
         }
         return Models.FACTORY
@@ -132,6 +132,12 @@ final class Inbox {
                 .setLogEntries(
                         append.getEntriesList().stream().map(Models::logEntry).toList())
                 .build();
+    }
+
+    /** A full disk keeps the room that its log has left for when the group cannot do without it. */
+    private boolean sparesDisk() {
+        return context.disks().ownIsFull()
+                && !context.disks().block(node.state().votingMembers());
     }
 
     /** A message that would have this replica back the log that ends at {@code last}. */

@@ -85,6 +85,13 @@ final class LeaderDesk {
     void tick() {
         proposals.expire();
         queries.expire();
+        if (context.disks().ownIsFull()
+                && leads()
+                && !context.disks().block(node.state().votingMembers())) {
+            followers.caughtUp().forEach(member -> {
+                var _ = handover.begin(member.getNode());
+            });
+        }
         work();
     }
 

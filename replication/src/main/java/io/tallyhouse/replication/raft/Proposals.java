@@ -78,6 +78,13 @@ final class Proposals {
 
     void appendNext() {
         RaftState state = node.state();
+        boolean lacksRoom = context.disks().block(state.votingMembers());
+        if (lacksRoom) {
+            queue.answer(
+                    queue.take(Integer.MAX_VALUE, Long.MAX_VALUE),
+                    Replies.failure(
+                            Failure.UNAVAILABLE, "too many of the disks of group " + context.group() + " are full"));
+        }
         if (state.commitIndex() < state.log().lastLogOrSnapshotIndex()
                 || applying.size() >= MAX_UNAPPLIED_ENTRIES
                 || context.log().isBacklogged()) {
@@ -87,7 +94,7 @@ final class Proposals {
         if (queue.isEmpty() && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
-        List<RequestQueue.Request> requests = queue.take(ENTRY_COMMANDS, Outbox.APPEND_BYTES);
+        List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Outbox.APPEND_BYTES);
         Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
         requests.forEach(request -> batch.addCommands(request.payload()));
         entrySizes.record(requests.size());

@@ -39,6 +39,7 @@ public final class RaftGroup {
     private final RaftNodeImpl node;
     private final Followers followers;
     private final ApplyQueue applying;
+    private final Applier applier;
     private final Inbox inbox;
     private final LeaderDesk desk;
     private final Consumer<Throwable> onHalt;
@@ -58,6 +59,7 @@ public final class RaftGroup {
         this.followers = new Followers(context, this::node);
         this.applying = new ApplyQueue(
                 context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
+        this.applier = new Applier(applying, rows.applied().getMembers(), this::node);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(context.group())
                 .setRestoredState(restoredState(context, rows.applied(), tail))
@@ -68,7 +70,7 @@ public final class RaftGroup {
                 .setStore(new LogStore(context, this::node))
                 .setTransport(
                         new Outbox(context, this::node, new CatchUp(context, this::node, followers), this::mayCampaign))
-                .setStateMachine(new Applier(applying, rows.applied().getMembers(), this::node))
+                .setStateMachine(applier)
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
         this.inbox = new Inbox(context, node, followers, applying);
@@ -151,9 +153,9 @@ public final class RaftGroup {
         }
         if (node.getStatus() == RaftNodeStatus.TERMINATED) {
             halt(
-                    node.getCommittedMembers().isKnownMember(node.getLocalEndpoint())
-                            ? new IllegalStateException("MicroRaft stopped on an error")
-                            : new RemovedException());
+                    applier.passedOwnRemoval()
+                            ? new RemovedException()
+                            : new IllegalStateException("MicroRaft stopped on an error"));
             return;
         }
         context.loop().schedule(this::tick, timers.untilNextTick());
@@ -193,6 +195,7 @@ public final class RaftGroup {
         return !waits
                 && !stopped
                 && !applying.isStalled()
+                && !context.log().isFailing()
                 && node.state().role() != RaftRole.LEARNER
                 && inbox.reachesFloor(last());
     }

@@ -27,9 +27,9 @@ final class Copier {
         this.pace = pace;
     }
 
-    /** Does nothing while a copy is under way. {@code onCopied} gets an index that the copy has applied. */
+    /** Does nothing while a copy is under way, or the disk is full. {@code onCopied} gets an index that the copy has applied. */
     void start(String source, LongConsumer onCopied) {
-        if (copy != null || cancelled) {
+        if (copy != null || cancelled || context.disks().ownIsFull()) {
             return;
         }
         LOG.info("Group {} copies its rows from {}", context.group(), source);

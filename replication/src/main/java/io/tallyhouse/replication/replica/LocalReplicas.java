@@ -3,6 +3,7 @@ package io.tallyhouse.replication.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
@@ -13,6 +14,7 @@ import io.tallyhouse.replication.log.SharedLog;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.raft.FullDisks;
 import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.Replies;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class LocalReplicas implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
     private static final Duration TIDY_PERIOD = Duration.ofMillis(500);
+    private static final Duration RETIRE_RETRY = Duration.ofSeconds(10);
 
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<?>> retirements = new HashMap<>();
@@ -55,6 +58,8 @@ public final class LocalReplicas implements AutoCloseable {
     private final MeterRegistry metrics;
     private final Duration leaderTimeout;
     private final WallClock wallClock;
+    private final FullDisks disks;
+    private final DiskWatch diskWatch;
     private final CopyPace pace;
     private final SharedLog log;
     private final Databases databases;
@@ -76,12 +81,24 @@ public final class LocalReplicas implements AutoCloseable {
         this.pace = new CopyPace(settings.get(ReplicationSettings.COPY_BYTES_PER_SECOND), platform::nanoTime);
         this.log = SharedLog.open(directory.resolve("log"), settings, platform, metrics);
         this.databases = databases;
+        this.disks = new FullDisks(transport, platform);
+        this.diskWatch = new DiskWatch(
+                Files.getFileStore(directory),
+                settings.get(ReplicationSettings.RESERVED_BYTES),
+                log,
+                disks,
+                platform,
+                this::tellPeersOfFullDisk);
     }
 
     public void start() {
         transport.onMessage(Service.RAFT, (node, bytes) -> {
             Envelope envelope = Messages.parse(Envelope.parser(), bytes);
-            find(envelope.getGroup()).ifPresent(replica -> replica.receive(node, envelope, bytes.size()));
+            if (envelope.hasDiskFull()) {
+                disks.heardFrom(node);
+            } else if (!log.isFailing()) {
+                find(envelope.getGroup()).ifPresent(replica -> replica.receive(node, envelope, bytes.size()));
+            }
         });
         transport.onCall(Service.RAFT, (node, bytes) -> {
             Probe probe = Messages.parse(Probe.parser(), bytes);
@@ -91,11 +108,8 @@ public final class LocalReplicas implements AutoCloseable {
             CopyRequest request = Messages.parse(CopyRequest.parser(), bytes);
             return with(request.getGroup(), replica -> replica.serveCopy(node, request));
         });
-        var _ = log.failure().thenAccept(problem -> {
-            LOG.error("The shared log has failed; every replica has halted, until this node is restarted", problem);
-            metrics.counter("replication.halts").increment(replicas.size());
-            var _ = stop();
-        });
+        diskWatch.watch();
+        metrics.gauge("replication.disk.full", disks, known -> known.ownIsFull() ? 1 : 0);
         metrics.gauge("replication.groups.led", this, hosted -> hosted.led().size());
         metrics.gauge(
                 "replication.groups.waiting",
@@ -132,7 +146,7 @@ public final class LocalReplicas implements AutoCloseable {
     public synchronized void host(int group, List<String> nodes, StateMachine machine) {
         if (!replicas.containsKey(group)) {
             GroupContext context = new GroupContext(
-                    group, machine, log.group(group), transport, platform, wallClock, leaderTimeout, metrics);
+                    group, machine, log.group(group), transport, platform, wallClock, disks, leaderTimeout, metrics);
             Replica replica = new Replica(context, nodes, directory(group), databases, pace, retirement(group));
             replicas.put(group, replica);
             replica.start();
@@ -154,7 +168,11 @@ public final class LocalReplicas implements AutoCloseable {
                             return true;
                         }))
                         .exceptionally(problem -> {
-                            LOG.error("Could not delete the rows of group {}", group, problem);
+                            LOG.warn(
+                                    "Could not delete the rows of group {}, and will try again: {}",
+                                    group,
+                                    problem.toString());
+                            platform.loop(group).schedule(() -> retireIfUnhosted(group), RETIRE_RETRY);
                             return false;
                         }));
     }
@@ -179,6 +197,12 @@ public final class LocalReplicas implements AutoCloseable {
         databases.close();
     }
 
+    private synchronized void retireIfUnhosted(int group) {
+        if (!replicas.containsKey(group)) {
+            retire(group);
+        }
+    }
+
     private CompletableFuture<?> retirement(int group) {
         return retirements.getOrDefault(group, completedFuture(true));
     }
@@ -187,17 +211,32 @@ public final class LocalReplicas implements AutoCloseable {
         return directory.resolve("groups").resolve(Integer.toString(group));
     }
 
+    private void tellPeersOfFullDisk() {
+        ByteString news = Envelope.newBuilder().setDiskFull(true).build().toByteString();
+        replicas.values().stream()
+                .flatMap(replica -> replica.nodes().stream())
+                .filter(node -> !node.equals(transport.self()))
+                .distinct()
+                .forEach(node -> transport.send(node, Service.RAFT, news));
+    }
+
     private void tidyLater() {
         platform.loop(Groups.ROOT).schedule(() -> platform.disk().execute(this::tidy), TIDY_PERIOD);
     }
 
+    /** Rows whose flush fails take no more entries, and so serve no more reads. On a full disk none is tried. */
     private void tidy() {
+        boolean hasRoom = !disks.ownIsFull();
         try {
             for (Map.Entry<Integer, Replica> hosted : replicas.entrySet()) {
-                hosted.getValue().tidy(log.awaitsFlush(hosted.getKey()));
+                hosted.getValue().tidy(hasRoom && log.awaitsFlush(hosted.getKey()));
             }
-            log.tidy();
-        } catch (IOException | RuntimeException problem) {
+            if (hasRoom) {
+                log.tidy();
+            }
+        } catch (IOException problem) {
+            LOG.warn("Could not shorten the shared log: {}", problem.toString());
+        } catch (RuntimeException problem) {
             LOG.error("Could not shorten the shared log", problem);
         }
         tidyLater();

@@ -19,11 +19,14 @@ import java.util.stream.Stream;
  * @param surplus which members to remove once they are
  */
 public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surplus) {
+    /** MicroRaft's limit. */
+    private static final int MAX_LEARNERS = 2;
+
     /** Makes this incarnation a voter in place of its node's others, if the node is a member at all. */
     static MemberPlan replacing(int group, Member self, Members members) {
-        Predicate<Member> sameNode = member -> member.getNode().equals(self.getNode());
-        boolean belongs = everyone(members).anyMatch(sameNode);
-        return new MemberPlan(group, belongs ? List.of(self) : List.of(), sameNode.and(member -> !member.equals(self)));
+        Predicate<Member> ownNode = member -> sameNode(member, self);
+        boolean belongs = everyone(members).anyMatch(ownNode);
+        return new MemberPlan(group, belongs ? List.of(self) : List.of(), ownNode.and(member -> !member.equals(self)));
     }
 
     public static Stream<Member> everyone(Members members) {
@@ -40,7 +43,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
         Optional<Member> idleLearner =
                 members.getLearnersList().stream().filter(surplus).findFirst();
         if (idleLearner.isPresent()) {
-            return change(MemberChange.Kind.REMOVE, idleLearner.get(), members);
+            return replaceLearner(idleLearner.get(), members);
         }
         for (Member member : wanted) {
             if (members.getLearnersList().contains(member)) {
@@ -55,10 +58,42 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
         return removal(leader);
     }
 
+    /** A node must never be left without a member, or after a crash it could not tell that it belongs. */
+    private Optional<LeaderRequest> replaceLearner(Member learner, Members members) {
+        Optional<Member> successor = successor(learner);
+        if (successor.isEmpty()
+                || everyone(members).filter(member -> sameNode(member, learner)).count() > 1) {
+            return change(MemberChange.Kind.REMOVE, learner, members);
+        }
+        boolean hasRoom = members.getLearnersCount() < MAX_LEARNERS;
+        return change(hasRoom ? MemberChange.Kind.ADD_LEARNER : MemberChange.Kind.PROMOTE, successor.get(), members);
+    }
+
+    private Optional<Member> successor(Member member) {
+        return wanted.stream()
+                .filter(other -> sameNode(member, other) && !other.equals(member))
+                .findAny();
+    }
+
+    /** An incarnation that has a successor is gone, however lately it answered. */
+    private List<Member> caughtUp(Standing leader) {
+        return leader.getCaughtUpList().stream()
+                .filter(member -> successor(member).isEmpty())
+                .toList();
+    }
+
+    private static boolean sameNode(Member member, Member other) {
+        return member.getNode().equals(other.getNode());
+    }
+
     /** A silent voter makes room first: with it among four, recovery after a reboot would wait for it for ever. */
     private Optional<LeaderRequest> promotion(Member learner, Standing leader) {
+        // A node with two votes would take both with it.
+        if (leader.getCommitted().getVotersList().stream().anyMatch(voter -> sameNode(voter, learner))) {
+            return removal(leader);
+        }
         boolean silentSurplus = leader.getCommitted().getVotersList().stream()
-                .anyMatch(surplus.and(voter -> !leader.getCaughtUpList().contains(voter)));
+                .anyMatch(surplus.and(voter -> !caughtUp(leader).contains(voter)));
         return (silentSurplus ? removal(leader) : Optional.<LeaderRequest>empty())
                 .or(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted()));
     }
@@ -66,7 +101,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
     /** Silent voters go first and the leader last, and none goes unless a majority of the rest is caught up. */
     private Optional<LeaderRequest> removal(Standing leader) {
         List<Member> voters = leader.getCommitted().getVotersList();
-        List<Member> caughtUp = leader.getCaughtUpList();
+        List<Member> caughtUp = caughtUp(leader);
         Optional<Member> leaving = voters.stream()
                 .filter(surplus)
                 .min(Comparator.<Member, Boolean>comparing(caughtUp::contains).thenComparing(leader.getSelf()::equals));

@@ -1,7 +1,9 @@
 package io.tallyhouse.replication.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -22,6 +24,7 @@ import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +42,7 @@ public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long MAX_INBOUND_BYTES = 32 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
+    private static final Duration DISK_RETRY = Duration.ofSeconds(2);
 
     /** Done to a replica's files between two sessions. */
     @FunctionalInterface
@@ -106,6 +110,9 @@ public final class Replica {
 
     /** Answers after a sync, so that the asker never waits for a log that a crash could still take back. */
     public CompletableFuture<Standing> answer(String fromNode, Probe probe) {
+        if (context.log().isFailing()) {
+            return failedFuture(diskIsFull());
+        }
         return inSession(current -> {
             Standing standing = current.answer(fromNode, probe);
             CompletableFuture<Standing> synced = new CompletableFuture<>();
@@ -115,6 +122,9 @@ public final class Replica {
     }
 
     public CompletableFuture<ByteString> serveCopy(String fromNode, CopyRequest request) {
+        if (request.hasOpen() && context.disks().ownIsFull()) {
+            return failedFuture(diskIsFull());
+        }
         return Disk.submit(
                 context.platform().disk(),
                 () -> copySource.serve(fromNode, request, openSession().rows().orElseThrow(this::notOpen)));
@@ -205,7 +215,7 @@ public final class Replica {
         reopenAfter(files::accept);
     }
 
-    /** Damage and removal are mended by rejoining. Any other error would only recur, so the replica stays down. */
+    /** Damage and removal are mended by rejoining. A disk may get better. Any other error would only recur. */
     void stopped(Session which, Throwable cause) {
         if (!which.equals(session)) {
             return;
@@ -253,13 +263,23 @@ public final class Replica {
         Session current = session;
         session = null;
         if (current != null) {
-            filesFree = current.end();
+            // Whatever the rows could not store is still in the log.
+            filesFree = current.end().exceptionally(_ -> null);
         }
     }
 
     private void halted(Throwable cause) {
-        LOG.error("The replica of group {} has halted, until this node is restarted", context.group(), cause);
-        context.metrics().counter("replication.halts").increment();
+        if (context.log().isFailing()
+                || Throwables.getCausalChain(cause).stream().anyMatch(IOException.class::isInstance)) {
+            LOG.warn(
+                    "The replica of group {} will try its disk again: {}",
+                    context.group(),
+                    Throwables.getRootCause(cause).toString());
+            context.loop().schedule(() -> reopenAfter(() -> {}), DISK_RETRY);
+        } else {
+            LOG.error("The replica of group {} has halted, until this node is restarted", context.group(), cause);
+            context.metrics().counter("replication.halts").increment();
+        }
     }
 
     private <T> CompletableFuture<T> inSession(Function<Session, CompletableFuture<T>> task) {
@@ -272,6 +292,10 @@ public final class Replica {
             throw notOpen();
         }
         return current;
+    }
+
+    private RequestException diskIsFull() {
+        return Failure.UNAVAILABLE.because("the disk of " + context.transport().self() + " is full");
     }
 
     private RequestException notOpen() {

@@ -172,8 +172,9 @@ final class Session {
             Founding.founders(own, replica.nodes(), answers)
                     .ifPresentOrElse(
                             replica::found,
-                            () -> leader.ifPresent(
-                                    source -> copyFrom(source.getSelf().getNode())));
+                            () -> leader.or(() -> needsVote(own, answers))
+                                    .ifPresent(
+                                            source -> copyFrom(source.getSelf().getNode())));
         } else if (answers.stream().anyMatch(answer -> showsRemoval(own, answer.getCommitted()))) {
             replica.stopped(this, new RemovedException());
         } else if (vouched != null) {
@@ -192,6 +193,13 @@ final class Session {
                     .filter(verdict -> LogPoints.ORDER.compare(verdict.floor(), own.getFloor()) < 0)
                     .ifPresent(verdict -> resume(stored, verdict));
         }
+    }
+
+    /** A founder that never got its rows may be the vote without which there can be no leader to copy from. */
+    private static Optional<Standing> needsVote(Standing own, List<Standing> answers) {
+        return answers.stream()
+                .filter(answer -> answer.getCommitted().getVotersList().contains(own.getSelf()))
+                .max(Comparator.comparingLong(Standing::getCommitIndex));
     }
 
     private static boolean showsRemoval(Standing own, Members committed) {

@@ -40,7 +40,8 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
                 throw problem;
             }
             LOG.error("Setting the damaged rows of group {} aside", context.group(), problem);
-            reincarnate(context, true);
+            // Before the first election there is no history, and claiming one would keep the group from being founded.
+            reincarnate(context, log.state().getTerm() > 0);
             files.setRowsAside();
         }
         if (log.state().getIncarnation() == 0 || log.state().getHasHistory()) {

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,27 +178,37 @@ class SharedLogTest {
     }
 
     @Test
-    void afterAFailedSyncNothingIsReportedDurable() {
-        AtomicInteger attempts = new AtomicInteger();
-        List<IOException> failures = new ArrayList<>();
+    void afterAFailedSyncNothingIsDurableUntilThatFrameIsWrittenAgainWhole() throws IOException {
+        AtomicBoolean full = new AtomicBoolean(true);
+        List<ByteBuffer> attempts = new ArrayList<>();
         LogWriter writer = new LogWriter(
                 0,
-                (_, _) -> {
-                    if (attempts.incrementAndGet() == 1) {
+                (position, frame) -> {
+                    attempts.add(ByteBuffer.allocate(frame.size())
+                            .put(frame.seal(position, 1))
+                            .flip());
+                    if (full.get()) {
                         throw new IOException("no space");
                     }
                 },
-                Runnable::run,
-                failures::add);
-        AtomicBoolean durable = new AtomicBoolean();
-        for (int i = 0; i < 2; i++) {
+                Runnable::run);
+        List<Long> durable = new ArrayList<>();
+        for (long runId : List.of(1L, 2L)) {
             writer.afterSync(
-                    writer.append(List.of(LogRecord.newBuilder().setRunId(1).build()))[0], () -> durable.set(true));
+                    writer.append(List.of(LogRecord.newBuilder().setRunId(runId).build()))[0],
+                    () -> durable.add(runId));
         }
 
-        assertThat(writer.sync()).isFalse();
-        assertThat(durable).isFalse();
-        assertThat(failures).hasSize(1);
+        assertThatThrownBy(writer::sync).hasMessage("no space");
+        assertThat(durable).isEmpty();
+        assertThat(writer.isFailing()).isTrue();
+
+        full.set(false);
+        writer.sync();
+        assertThat(durable).containsExactly(1L, 2L);
+        assertThat(writer.isFailing()).isFalse();
+        assertThat(attempts.subList(0, attempts.size() - 1)).hasSize(4).containsOnly(attempts.getFirst());
+        assertThat(attempts.getLast().getLong(0)).isEqualTo(attempts.getFirst().limit());
     }
 
     private void open() throws IOException {
