@@ -29,6 +29,7 @@
     <module>client</module>
     <module>worker</module>
     <module>query</module>
+    <module>simulation</module>
     <module>node</module>
     <module>bench</module>
     <module>tests</module>

@@ -1,0 +1,51 @@
+package io.tallyhouse.simulation;
+
+import io.tallyhouse.simulation.clients.Workload;
+import io.tallyhouse.simulation.cluster.Cluster;
+import io.tallyhouse.simulation.cluster.Nemesis;
+import io.tallyhouse.simulation.world.Outcome;
+import io.tallyhouse.simulation.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One seed's run: clients work while faults strike, and once those end the cluster must recover by itself. */
+public final class Simulation {
+    private static final Duration FAULTS = Duration.ofSeconds(20);
+    private static final Duration RECOVERY = Duration.ofSeconds(90);
+
+    private final World world;
+    private final Cluster cluster;
+    private String awaited = "the faults to end";
+
+    private Simulation(World world) {
+        this.world = world;
+        this.cluster = new Cluster(
+                world,
+                Map.of(
+                        "replication.log-retained-bytes", world.chance().pick(List.of("8192", "32768", "262144")),
+                        "request-key.seconds", world.chance().pick(List.of("8", "3600")),
+                        "orphan.grace-seconds", "3"));
+    }
+
+    /** Fastest on a virtual thread, which hands over to the run's fibers without leaving its carrier. */
+    public static Outcome run(long seed, Consumer<String> trace) {
+        World world = new World(seed, trace);
+        return world.run(new Simulation(world)::scenario);
+    }
+
+    private void scenario() {
+        Workload workload = new Workload(world, cluster);
+        workload.start();
+        new Nemesis(world, cluster).strikeFor(FAULTS);
+        world.after(RECOVERY.minusSeconds(3).toNanos(), cluster::noteStandings);
+        world.after(RECOVERY.toNanos(), () -> world.violated("the run still waits for " + awaited));
+        awaited = "every shard to be healthy";
+        cluster.awaitHealthy();
+        awaited = "the clients' last answers";
+        workload.stop();
+        awaited = "a last commit, and for garbage to go";
+        workload.checkEnd();
+    }
+}

@@ -1,0 +1,43 @@
+package io.tallyhouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    @Test
+    void noSeedBreaksAPromise() {
+        Seeds seeds = new Seeds(1, 300, Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(seeds.violations())
+                .as("replay one with scripts/simulate SEED")
+                .isEmpty();
+        assertThat(List.of(
+                        "commits",
+                        "resends",
+                        "pinned reads",
+                        "deletes",
+                        "drops",
+                        "crashes",
+                        "moves",
+                        "full disks",
+                        "EMPTY_DISK",
+                        "OLD_DISK",
+                        "DAMAGED_FILE",
+                        "LOST_DISK_BESIDE_LAGGARD"))
+                .allSatisfy(
+                        event -> assertThat(seeds.counts().get(event)).as(event).isGreaterThan(50));
+    }
+
+    /** Classes that are loaded anew have other identity hashes, as they would in another process. */
+    @Test
+    void aSeedReplaysExactly() throws Exception {
+        try (Reloaded again = new Reloaded(List.of())) {
+            for (long seed = 1; seed <= 5; seed++) {
+                assertThat(again.run(seed))
+                        .isEqualTo(Simulation.run(seed, _ -> {}).toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.tallyhouse.simulation.clients;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.simulation.world.World;
+import io.tallyhouse.worker.collection.Collector;
+import io.tallyhouse.worker.collection.Sweeper;
+import java.time.Duration;
+
+/** Runs the real expiry, collection and sweeps. Its claims are short, so two workers often have one table. */
+final class Worker {
+    private static final Duration CLAIM = Duration.ofSeconds(1);
+
+    private final World world;
+    private final TableShards shards;
+    private final Collector collector;
+    private final Sweeper sweeper;
+
+    Worker(World world, TableShards shards, ObjectStore store) {
+        MeterRegistry metrics = new CompositeMeterRegistry();
+        this.world = world;
+        this.shards = shards;
+        this.collector = new Collector(shards.catalog().upkeep(), store, _ -> {}, metrics);
+        this.sweeper = new Sweeper(shards.catalog().upkeep(), store, _ -> {}, metrics);
+    }
+
+    void step() {
+        int shard = world.chance().pick(shards.catalog().shards().get());
+        Upkeep upkeep = shards.catalog().upkeep();
+        shards.tidy(shard);
+        upkeep.claim(shard, Upkeep.Chore.COLLECT, 4, CLAIM).forEach(collector::collect);
+        upkeep.claim(shard, Upkeep.Chore.SWEEP, 4, CLAIM).forEach(sweeper::sweep);
+    }
+}

@@ -1,0 +1,128 @@
+package io.tallyhouse.simulation.cluster;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.simulation.world.World;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Checks one group against the contract of {@link Groups}. Each request carries a number, each reply the count of
+ * commands applied, and the rows a hash of all those commands with their times and results.
+ */
+final class Agreement {
+    private static final byte[] KEY = {(byte) 0xFE};
+
+    private final World world;
+    private final int group;
+    private final List<Long> hashes = new ArrayList<>();
+    private final Set<Long> applied = new HashSet<>();
+    private final Set<Long> refused = new HashSet<>();
+    private long lastRequest;
+    private long highestAnswered;
+    private LogPosition lastPosition = new LogPosition(0, 0, 0);
+
+    Agreement(World world, int group) {
+        this.world = world;
+        this.group = group;
+    }
+
+    ByteString propose(ByteString command, Function<ByteString, ByteString> send) {
+        long request = ++lastRequest;
+        try {
+            return answered(
+                    highestAnswered + 1, "an acknowledged command was lost", send.apply(numbered(request, command)));
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.UNKNOWN) {
+                refused.add(request);
+                requireNotBoth(request);
+            }
+            throw failed;
+        }
+    }
+
+    ByteString query(ByteString query, Function<ByteString, ByteString> send) {
+        return answered(highestAnswered, "a read was stale", send.apply(query));
+    }
+
+    StateMachine watching(StateMachine machine) {
+        return new StateMachine() {
+            @Override
+            public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+                ByteString reply = machine.apply(command.substring(Long.BYTES), position, rows);
+                ByteBuffer state = state(rows);
+                int count = (int) state.getLong() + 1;
+                long hash = state.getLong() * 31 + Objects.hash(command, position, reply);
+                rows.put(
+                        KEY,
+                        ByteBuffer.allocate(2 * Long.BYTES)
+                                .putLong(count)
+                                .putLong(hash)
+                                .array());
+                if (count > hashes.size()) {
+                    hashes.add(hash);
+                    firstApplied(number(command), position);
+                }
+                world.require(
+                        hashes.get(count - 1) == hash,
+                        () -> "replicas of group %d disagree on command %d, in entry %d"
+                                .formatted(group, count, position.index()));
+                return numbered(count, reply);
+            }
+
+            @Override
+            public ByteString query(ByteString query, LogPosition position, Rows rows) {
+                return numbered(state(rows).getLong(), machine.query(query, position, rows));
+            }
+        };
+    }
+
+    private void firstApplied(long request, LogPosition position) {
+        world.require(applied.add(request), () -> "a command was applied twice in group " + group);
+        requireNotBoth(request);
+        world.require(
+                position.logTimeMs() >= lastPosition.logTimeMs() && position.wallTimeMs() >= lastPosition.wallTimeMs(),
+                () -> "time went back in group " + group);
+        lastPosition = position;
+    }
+
+    private void requireNotBoth(long request) {
+        world.require(
+                !refused.contains(request) || !applied.contains(request),
+                () -> "a refused command was applied in group " + group);
+    }
+
+    private ByteString answered(long leastCount, String violation, ByteString reply) {
+        long count = number(reply);
+        world.require(
+                count >= leastCount,
+                () -> "%s: group %d answered at command %d, below %d".formatted(violation, group, count, leastCount));
+        highestAnswered = Math.max(highestAnswered, count);
+        return reply.substring(Long.BYTES);
+    }
+
+    private static ByteBuffer state(Rows rows) {
+        return ByteBuffer.wrap(Objects.requireNonNullElse(rows.get(KEY), new byte[2 * Long.BYTES]));
+    }
+
+    private static ByteString numbered(long number, ByteString body) {
+        return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES + body.size())
+                .putLong(number)
+                .put(body.toByteArray())
+                .flip());
+    }
+
+    private static long number(ByteString numbered) {
+        return numbered.asReadOnlyByteBuffer().getLong();
+    }
+}

@@ -1,0 +1,152 @@
+package io.tallyhouse.simulation.cluster;
+
+import com.google.protobuf.TextFormat;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.replication.Replicas;
+import io.tallyhouse.replication.replica.Probes;
+import io.tallyhouse.replication.wire.Probe;
+import io.tallyhouse.simulation.world.Chance;
+import io.tallyhouse.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The machines, and which of them should hold each shard. The seed draws its size. */
+public final class Cluster {
+    private final World world;
+    private final List<Machine> machines = new ArrayList<>();
+    private final SortedMap<Integer, List<String>> placement = new TreeMap<>();
+    private final Map<Integer, Agreement> agreements = new HashMap<>();
+    private final Network network;
+    private final Logs logs;
+    private final Settings settings;
+    private final int replicas;
+
+    public Cluster(World world, Map<String, String> settings) {
+        Chance chance = world.chance();
+        this.world = world;
+        this.logs = new Logs(world);
+        this.network = new Network(world, machines);
+        this.settings = new Settings(settings);
+        this.replicas = chance.oneIn(5) ? 5 : 3;
+        int size = replicas + chance.below(2);
+        for (int index = 0; index < size; index++) {
+            machines.add(new Machine(Character.toString('a' + index), this, world));
+        }
+        for (int shard = 1 + chance.below(2); shard >= 1; shard--) {
+            int first = shard - 1;
+            placement.put(
+                    shard,
+                    IntStream.range(first, first + replicas)
+                            .mapToObj(index -> machines.get(index % size).id())
+                            .toList());
+            agreements.put(shard, new Agreement(world, shard));
+        }
+        world.note("placement " + placement + ", " + new TreeMap<>(settings));
+    }
+
+    public List<Machine> machines() {
+        return machines;
+    }
+
+    public int shards() {
+        return placement.size();
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    Agreement agreement(int shard) {
+        return agreements.get(shard);
+    }
+
+    /** Blocks. */
+    public void awaitHealthy() {
+        while (!isHealthy()) {
+            world.sleep(Duration.ofMillis(200).toNanos());
+        }
+    }
+
+    /** Whether every shard has all its replicas, by what an operator can see. Blocks. */
+    boolean isHealthy() {
+        return placement.keySet().stream()
+                .allMatch(shard -> status(shard)
+                        .filter(status -> status.healthy()
+                                && status.learners().isEmpty()
+                                && status.voters().stream()
+                                        .sorted()
+                                        .toList()
+                                        .equals(members(shard).stream().sorted().toList()))
+                        .isPresent());
+    }
+
+    /** Puts each replica's account of itself into the trace. */
+    public void noteStandings() {
+        List<String> nodes = machines.stream().map(Machine::id).toList();
+        for (int shard : placement.keySet()) {
+            Probes.ask(
+                            machines.getFirst().endpoint(),
+                            nodes,
+                            Probe.newBuilder().setGroup(shard).build())
+                    .thenAccept(answers -> answers.forEach(answer -> world.note("shard " + shard + ": "
+                            + TextFormat.printer().emittingSingleLine(true).printToString(answer))));
+        }
+    }
+
+    /** Blocks. */
+    Optional<Replicas.Status> status(int shard) {
+        try {
+            return world.await(
+                    world.chance().pick(machines).ask(node -> node.replicas().status(shard), Duration.ofSeconds(1)));
+        } catch (RequestException noAnswer) {
+            return Optional.empty();
+        }
+    }
+
+    int replicas() {
+        return replicas;
+    }
+
+    List<String> members(int shard) {
+        return placement.get(shard);
+    }
+
+    void setMembers(int shard, List<String> members) {
+        world.note("place shard " + shard + " on " + members);
+        placement.put(shard, members);
+        machines.forEach(Machine::followPlacement);
+    }
+
+    void place(String node, Replicas local) {
+        placement.forEach((shard, members) -> {
+            if (members.contains(node)) {
+                local.host(
+                        shard,
+                        members,
+                        agreement(shard).watching(new ShardMachine(new TableMachine(), new HomeMachine())));
+            } else {
+                local.route(shard, members);
+                local.retire(shard);
+            }
+        });
+    }
+
+    Network network() {
+        return network;
+    }
+
+    Logs logs() {
+        return logs;
+    }
+}

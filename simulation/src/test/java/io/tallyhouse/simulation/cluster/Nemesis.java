@@ -1,0 +1,191 @@
+package io.tallyhouse.simulation.cluster;
+
+import io.tallyhouse.simulation.disk.Drive;
+import io.tallyhouse.simulation.world.Chance;
+import io.tallyhouse.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Strikes faults, which overlap freely but for one rule: at most a minority of a shard's disks have lost data that
+ * they have not made up for. It learns that as an operator would, from the shards' health.
+ */
+public final class Nemesis {
+    private final World world;
+    private final Chance chance;
+    private final Cluster cluster;
+    private final Mover mover;
+    private final Machine badClock;
+    private final Set<Machine> lostData = new LinkedHashSet<>();
+    private long losses;
+    private boolean striking = true;
+
+    public Nemesis(World world, Cluster cluster) {
+        this.world = world;
+        this.chance = world.chance();
+        this.cluster = cluster;
+        this.mover = new Mover(world, cluster);
+        this.badClock = chance.pick(cluster.machines());
+    }
+
+    /** Starts the machines, strikes for this long, and then mends everything but the data. Blocks. */
+    public void strikeFor(Duration duration) {
+        List<Fault> faults = new ArrayList<>(List.of(chance.pick(List.of(Fault.values()))));
+        Stream.of(Fault.values()).filter(_ -> chance.oneIn(2)).forEach(faults::add);
+        double longestGapMs = chance.pick(List.of(1_000, 3_000, 6_000));
+        cluster.machines().forEach(machine -> world.after(chance.nanos(1, 300), machine::start));
+        world.spawn(this::watchHealth);
+        world.sleep(chance.nanos(100, 2_000));
+        while (world.nowNanos() < duration.toNanos()) {
+            strike(chance.pick(faults), victim());
+            world.sleep(chance.nanos(50, longestGapMs));
+        }
+        striking = false;
+        world.note("the faults end");
+        cluster.network().heal();
+        badClock.setClockError(0);
+        for (Machine machine : cluster.machines()) {
+            machine.drive().inSteps(0, () -> {});
+            machine.start();
+        }
+    }
+
+    private Machine victim() {
+        List<Machine> leaders =
+                cluster.machines().stream().filter(Machine::leads).toList();
+        return chance.pick(leaders.isEmpty() || chance.oneIn(2) ? cluster.machines() : leaders);
+    }
+
+    private void strike(Fault fault, Machine victim) {
+        world.note(fault + " " + victim.id());
+        switch (fault) {
+            case KILL -> crash(victim, victim::kill);
+            case POWER_LOSS -> crash(victim, victim::losePower);
+            case POWER_LOSS_OF_ALL ->
+                crash(victim, () -> {
+                    cluster.machines().forEach(Machine::losePower);
+                    cluster.machines().forEach(this::startLater);
+                });
+            case PAUSE -> victim.process().pause(lengthNanos());
+            case STALLED_DISK -> victim.process().stallDisk(lengthNanos());
+            case FULL_DISK -> (chance.oneIn(3) ? cluster.machines() : List.of(victim)).forEach(this::fill);
+            case PARTITION, ONE_WAY_PARTITION -> partition(victim, fault == Fault.PARTITION);
+            case LATE_MESSAGES ->
+                victim.endpoint().delay(chance.pick(cluster.machines()).id(), lengthNanos());
+            case CLOCK_STEP ->
+                badClock.setClockError(chance.nanos(10, 1e8) / (chance.oneIn(2) ? 1_000_000 : -1_000_000));
+            case HANDOVER -> {
+                int shard = 1 + chance.below(cluster.shards());
+                String successor = chance.pick(cluster.members(shard));
+                victim.ask(node -> node.replicas().transferLeadership(shard, successor), Duration.ofSeconds(5));
+            }
+            case MOVE -> mover.begin();
+            case EMPTY_DISK -> loseData(victim, fault, victim.drive()::empty);
+            case OLD_DISK -> loseData(victim, fault, victim.drive()::restoreBackup);
+            case DAMAGED_FILE -> loseData(victim, fault, victim::damageFile);
+            case LOST_DISK_BESIDE_LAGGARD -> loseDiskBesideLaggard();
+        }
+        if (chance.oneIn(2)) {
+            chance.pick(cluster.machines()).drive().backUp();
+        }
+    }
+
+    /** Between two tasks, or among the writes and syncs of one, which may belong to the next start. */
+    private void crash(Machine victim, Runnable how) {
+        Runnable strike = () -> {
+            world.count("crashes");
+            how.run();
+            startLater(victim);
+        };
+        if (chance.oneIn(2)) {
+            strike.run();
+        } else {
+            victim.drive().inSteps(1 + chance.below(30), strike);
+        }
+    }
+
+    private void fill(Machine machine) {
+        world.count("full disks");
+        machine.drive().setFreeBytes(chance.pick(List.of(0, 1_000, 100_000)));
+        world.after(lengthNanos(), () -> {
+            machine.drive().setFreeBytes(Long.MAX_VALUE);
+            machine.start();
+        });
+    }
+
+    private void partition(Machine victim, boolean bothWays) {
+        Network.Cut cut = chance.pick(List.of(Network.Cut.values()));
+        boolean outward = chance.oneIn(2);
+        for (Machine other : cluster.machines()) {
+            if (other != victim && !chance.oneIn(5)) {
+                if (bothWays || outward) {
+                    cluster.network().cut(victim.id(), other.id(), cut);
+                }
+                if (bothWays || !outward) {
+                    cluster.network().cut(other.id(), victim.id(), cut);
+                }
+            }
+        }
+        world.after(lengthNanos(), cluster.network()::heal);
+    }
+
+    private void loseData(Machine victim, Fault fault, Runnable loss) {
+        // A move may pass through two voters, of which a minority is none.
+        if (mover.isMoving() || (!lostData.contains(victim) && lostData.size() >= cluster.replicas() / 2)) {
+            return;
+        }
+        world.count(fault.toString());
+        world.note(victim.id() + " loses data");
+        lostData.add(victim);
+        losses++;
+        if (chance.oneIn(2)) {
+            victim.kill();
+        } else {
+            victim.losePower();
+        }
+        loss.run();
+        startLater(victim);
+    }
+
+    private void loseDiskBesideLaggard() {
+        List<Machine> holders = new ArrayList<>(
+                cluster.members(1).stream().map(cluster.network()::machine).toList());
+        Collections.rotate(holders, chance.below(holders.size()));
+        int minority = cluster.replicas() / 2;
+        List<Machine> forgetful = holders.subList(minority, 2 * minority);
+        forgetful.forEach(machine -> machine.drive().backUp());
+        holders.subList(0, minority).forEach(Machine::kill);
+        world.sleep(chance.nanos(500, 2_000));
+        holders.getLast().kill();
+        for (Machine machine : forgetful) {
+            Drive drive = machine.drive();
+            loseData(machine, Fault.LOST_DISK_BESIDE_LAGGARD, chance.oneIn(3) ? drive::empty : drive::restoreBackup);
+        }
+        holders.subList(0, 2 * minority).forEach(Machine::start);
+        world.after(chance.nanos(1_000, 4_000), holders.getLast()::start);
+    }
+
+    private void watchHealth() {
+        while (striking) {
+            long lossesBefore = losses;
+            if (!lostData.isEmpty() && cluster.isHealthy() && losses == lossesBefore) {
+                world.note("healthy again");
+                lostData.clear();
+            }
+            world.sleep(chance.nanos(20, 300));
+        }
+    }
+
+    private void startLater(Machine machine) {
+        world.after(chance.nanos(10, 4_000), machine::start);
+    }
+
+    private long lengthNanos() {
+        return chance.nanos(100, 5_000);
+    }
+}
