@@ -83,7 +83,7 @@ final class Execution {
 
     /** Some conflicts need only another request, as when a column was added meanwhile. */
     private Change land(Plan.Write write) {
-        Change last = null;
+        Change last = Change.getDefaultInstance();
         for (int proposal = 1; ; proposal++) {
             Change change;
             try {

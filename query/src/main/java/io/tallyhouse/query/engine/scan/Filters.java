@@ -9,6 +9,7 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -17,8 +18,10 @@ import org.apache.iceberg.types.Types;
 /**
  * Turns the conditions above one scan into a filter that passes at least the same rows. Whatever it does not know
  * passes all of them, which is why it never translates a NOT.
+ *
+ * @param positions from the conditions' columns to the schema's
  */
-record Filters(JsonNode scan, Schema schema) {
+record Filters(IntUnaryOperator positions, Schema schema) {
     /** Iceberg does not prune by a longer list, and the catalog takes no deeper nesting. */
     private static final int MAX_TERMS = 64;
 
@@ -89,16 +92,17 @@ record Filters(JsonNode scan, Schema schema) {
     }
 
     private Optional<Types.NestedField> column(JsonNode value) {
-        if (!value.path("type").asText().equals("BOUND_REF") || scan.has("projection_ids")) {
-            return Optional.empty();
-        }
-        long position = scan.path("column_indexes")
-                .path(value.path("index").asInt())
-                .path("index")
-                .asLong(-1);
+        int position = position(value) < 0 ? -1 : positions.applyAsInt(position(value));
         return position < 0 || position >= schema.columns().size()
                 ? Optional.empty()
-                : Optional.of(schema.columns().get((int) position))
+                : Optional.of(schema.columns().get(position))
                         .filter(column -> column.type().isPrimitiveType());
+    }
+
+    /** Negative unless the expression is a plain column. */
+    static int position(JsonNode expression) {
+        return expression.path("type").asText().equals("BOUND_REF")
+                ? expression.path("index").asInt(-1)
+                : -1;
     }
 }

@@ -38,7 +38,11 @@ public final class SqlTypes {
 
     /** @param described a type as DuckDB's DESCRIBE spells it */
     public Types.NestedField field(String name, String described) {
-        return Types.NestedField.optional(++lastId, name, read(Tokens.of(described), name));
+        return Types.NestedField.optional(nextId(), name, read(Tokens.of(described), name));
+    }
+
+    private int nextId() {
+        return ++lastId;
     }
 
     private Type read(Tokens tokens, String column) {
@@ -46,7 +50,7 @@ public final class SqlTypes {
         while (tokens.accept("[")) {
             tokens.until("]");
             tokens.expect("]");
-            type = Types.ListType.ofOptional(++lastId, type);
+            type = Types.ListType.ofOptional(nextId(), type);
         }
         return type;
     }
@@ -74,7 +78,7 @@ public final class SqlTypes {
             case "BLOB" -> Types.BinaryType.get();
             case "MAP" ->
                 Types.MapType.ofOptional(
-                        ++lastId, ++lastId, read(arguments.getFirst(), column), read(arguments.getLast(), column));
+                        nextId(), nextId(), read(arguments.getFirst(), column), read(arguments.getLast(), column));
             case "STRUCT" -> struct(arguments, column);
             default ->
                 throw Failure.UNSUPPORTED.because(
@@ -89,7 +93,7 @@ public final class SqlTypes {
             if (member.isEmpty() || member.peek("(", "[")) {
                 throw Failure.UNSUPPORTED.because("the fields of column %s need names".formatted(column));
             }
-            fields.add(Types.NestedField.optional(++lastId, name, read(member, column)));
+            fields.add(Types.NestedField.optional(nextId(), name, read(member, column)));
         }
         return Types.StructType.of(fields);
     }
