@@ -132,6 +132,17 @@ class CompactionTest {
         assertThat(claim(Chore.COMPACT_CROWDED)).containsExactly(slow.id);
     }
 
+    @Test
+    void aTableThatFillsSlowlyGetsItsTurnHalfAMinuteAfter64Files() {
+        appendAtOnce(table, 60);
+        warehouse.advance(Duration.ofMinutes(1));
+        appendAtOnce(table, 4);
+        assertThat(claim(Chore.COMPACT)).isEmpty();
+
+        warehouse.advance(Duration.ofSeconds(30));
+        assertThat(claim(Chore.COMPACT)).containsExactly(table.id);
+    }
+
     private List<TableId> claim(Chore chore) {
         return warehouse.catalog.upkeep().claim(Warehouse.SHARD, chore, 3, TestWorker.LEASE);
     }

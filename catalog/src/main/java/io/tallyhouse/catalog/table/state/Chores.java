@@ -9,11 +9,12 @@ import java.time.Duration;
 
 /** Lends due tables to workers, and keeps track of when compaction is worth a look. */
 final class Chores {
-    /** A turn has a fixed cost, so a table waits for this many files, unless it is filling fast. */
-    private static final int CROWD_FILES = 128;
+    /** A turn has a fixed cost, so a table that has enough files for one waits a little for more, unless it fills fast. */
+    private static final int ENOUGH_FILES = 64;
 
-    private static final int FAST_CROWD_FILES = 64;
+    private static final int CROWD_FILES = 128;
     private static final long FAST_MS = 5_000;
+    private static final long ENOUGH_FILES_WAIT_MS = 30_000;
     private static final long FEW_FILES_WAIT_MS = Duration.ofMinutes(15).toMillis();
 
     private Chores() {}
@@ -56,10 +57,11 @@ final class Chores {
             row.setUncompactedSinceMs(DueQueues.sooner(row.getUncompactedSinceMs(), nowMs));
             if (!row.getCompacting() && table.head().getState() == TableState.LIVE) {
                 boolean fast = nowMs - row.getUncompactedSinceMs() <= FAST_MS;
-                boolean crowded = files >= (fast ? FAST_CROWD_FILES : CROWD_FILES);
+                boolean crowded = files >= (fast ? ENOUGH_FILES : CROWD_FILES);
+                long waitMs = files >= ENOUGH_FILES ? ENOUGH_FILES_WAIT_MS : FEW_FILES_WAIT_MS;
                 row.setCrowded(row.getCrowded() || crowded)
                         .setCompactDueMs(
-                                DueQueues.sooner(row.getCompactDueMs(), nowMs + (crowded ? 0 : FEW_FILES_WAIT_MS)));
+                                DueQueues.sooner(row.getCompactDueMs(), nowMs + (crowded ? 0 : waitMs)));
             }
         }
     }
