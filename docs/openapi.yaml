@@ -1144,6 +1144,32 @@ paths:
           description: The query
           content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/pins:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: List a tenant's pins, and the holds for its Iceberg engines
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: A page
+          content: {application/json: {schema: {$ref: '#/components/schemas/ListedPins'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/pins/{pin-id}:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+      - $ref: '#/components/parameters/pin-id'
+    delete:
+      tags: [admin]
+      summary: End a tenant's pin or hold
+      security: [{operator: []}]
+      responses:
+        '204': {description: It has ended}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/cluster:
     get:
       tags: [admin]
@@ -1410,6 +1436,23 @@ components:
           type: object
           required: [message, type, code]
           properties: {message: {type: string}, type: {type: string}, code: {type: integer}}
+    ListedPins:
+      type: object
+      required: [pins]
+      properties:
+        pins:
+          type: array
+          items:
+            type: object
+            required: [pin-id, kind, table-uuid, snapshot-id, expires-at-ms]
+            properties:
+              pin-id: {type: string}
+              kind: {enum: [pin, hold]}
+              table-uuid: {type: string}
+              table: {type: string, description: Its dotted name; absent once it has been dropped}
+              snapshot-id: {type: integer}
+              expires-at-ms: {type: integer}
+        next-page-token: {type: string}
     Queries:
       type: object
       required: [queries]

@@ -123,6 +123,27 @@ public final class Admin {
                 QueryStatus.class, rest.send("DELETE", TENANTS.to(tenant, "queries", queryId), null, Resend.FREELY));
     }
 
+    /**
+     * @param kind {@code pin}, or {@code hold} for one that an Iceberg engine's load took
+     * @param table null once the table has been dropped
+     */
+    public record PinStatus(
+            String pinId,
+            String kind,
+            String tableUuid,
+            @Nullable String table,
+            long snapshotId,
+            long expiresAtMs) {}
+
+    public Stream<PinStatus> pins(String tenant) {
+        return rest.items(TENANTS.to(tenant, "pins"), "pins").map(json -> Json.as(PinStatus.class, json));
+    }
+
+    /** Its snapshot's files may then be collected under whoever is reading them. */
+    public void endPin(String tenant, String pinId) {
+        rest.send("DELETE", TENANTS.to(tenant, "pins", pinId), null, Resend.FREELY);
+    }
+
     public ClusterStatus cluster() {
         return Json.as(ClusterStatus.class, rest.get(ADMIN.to("cluster")));
     }

@@ -14,6 +14,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A submitted statement. It runs on whether or not this client stays connected. */
@@ -53,9 +54,16 @@ public final class Query {
 
     /** Waits for the end, through any outage of the cluster, and throws if the query failed or was cancelled. */
     public QueryStatus.Result await() {
+        return await(LONG_WAIT, _ -> {});
+    }
+
+    /** @param watcher is told about this often how the query is doing */
+    public QueryStatus.Result await(Duration interval, Consumer<QueryStatus> watcher) {
         while (!latest.hasEnded()) {
             try {
-                status(LONG_WAIT);
+                if (!status(interval).hasEnded()) {
+                    watcher.accept(latest);
+                }
             } catch (RequestException failed) {
                 if (failed.failure() != Failure.UNAVAILABLE
                         || Thread.currentThread().isInterrupted()) {

@@ -2,6 +2,7 @@ package io.tallyhouse.client;
 
 import io.tallyhouse.client.http.Nodes;
 import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.Failure;
@@ -57,10 +58,28 @@ public final class Tallyhouse implements AutoCloseable {
         return new Tenant(name, Rest.withTokens(nodes, urls, tokens));
     }
 
+    /** Asks the cluster whose credential this is. */
+    public Tenant signIn(String clientId, String clientSecret) {
+        return signIn(Rest.withClientCredentials(nodes, urls, clientId, clientSecret));
+    }
+
+    /** The handle works until the access token expires. */
+    public Tenant signIn(String token) {
+        return signIn(Rest.withToken(nodes, urls, token));
+    }
+
     /** Close pins first: this ends their renewal, but does not release them. */
     @Override
     public void close() {
         nodes.close();
+    }
+
+    private static Tenant signIn(Rest rest) {
+        return new Tenant(
+                rest.get(Route.ROOT.to("v1", "config"))
+                        .requiredAt("/overrides/prefix")
+                        .asText(),
+                rest);
     }
 
     private static URI base(URI url) {

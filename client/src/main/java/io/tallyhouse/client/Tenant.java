@@ -97,8 +97,11 @@ public final class Tenant {
     }
 
     public Stream<TableIdentifier> tables(Namespace namespace) {
-        return rest.items(route(namespace).to("tables"), "identifiers")
-                .map(json -> Json.as(TableIdentifier.class, json));
+        return names(route(namespace).to("tables"));
+    }
+
+    public Stream<TableIdentifier> views(Namespace namespace) {
+        return names(route(namespace).to("views"));
     }
 
     /** Handles on the old name stop working; pins go on. */
@@ -129,6 +132,10 @@ public final class Tenant {
 
     public Route route(Namespace namespace) {
         return prefix().to("namespaces", joined(namespace));
+    }
+
+    private Stream<TableIdentifier> names(Route listing) {
+        return rest.items(listing, "identifiers").map(json -> Json.as(TableIdentifier.class, json));
     }
 
     private static String joined(Namespace namespace) {

@@ -24,6 +24,7 @@ import io.tallyhouse.gateway.routes.NameRoutes;
 import io.tallyhouse.gateway.routes.NamespaceRoutes;
 import io.tallyhouse.gateway.routes.NodeRoutes;
 import io.tallyhouse.gateway.routes.OauthRoutes;
+import io.tallyhouse.gateway.routes.OperatorPinRoutes;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.PinRoutes;
 import io.tallyhouse.gateway.routes.TableRoutes;
@@ -72,6 +73,7 @@ public final class Gateway implements AutoCloseable {
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),
                 new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX)),
+                new OperatorPinRoutes(backend, paging),
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),

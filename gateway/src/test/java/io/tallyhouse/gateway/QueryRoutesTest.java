@@ -3,9 +3,11 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,12 +81,41 @@ class QueryRoutesTest {
         assertThat(listed(gateway.operator(), "/admin/v1/tenants/acme/queries")).containsExactly(id);
     }
 
+    @Test
+    void anOperatorListsAndEndsPinsOverAllShards() {
+        List<String> pins = Stream.of("a", "b", "c", "d", "e")
+                .map(acme::table)
+                .flatMap(table -> Stream.of(table, table))
+                .map(table -> acme.caller
+                        .post(table.path() + "/pins", "{}")
+                        .ok()
+                        .get("pin-id")
+                        .asText())
+                .toList();
+        TestTenant other = gateway.tenant("other");
+        other.caller.post(other.table("a").path() + "/pins", "{}").ok();
+        acme.caller.send("DELETE", acme.prefix + "/namespaces/ns/tables/e", "");
+        String listing = "/admin/v1/tenants/acme/pins";
+        assertThat(listed(gateway.operator(), listing, "pin-id")).containsExactlyInAnyOrderElementsOf(pins);
+
+        gateway.operator().send("DELETE", listing + "/" + pins.getFirst(), "");
+
+        acme.caller.get(acme.prefix + "/pins/" + pins.getFirst() + "/files").refused(410, "ended");
+        assertThat(listed(gateway.operator(), listing, "pin-id")).hasSize(9).doesNotContain(pins.getFirst());
+        gateway.advance(Duration.ofMinutes(11));
+        assertThat(listed(gateway.operator(), listing, "pin-id")).isEmpty();
+    }
+
     private static List<String> listed(Caller caller, String path) {
+        return listed(caller, path, "query-id");
+    }
+
+    private static List<String> listed(Caller caller, String path, String field) {
         List<String> ids = new ArrayList<>();
         String token = "";
         do {
             JsonNode page = caller.get(path + "?pageSize=1&pageToken=" + token).ok();
-            ids.addAll(page.findValuesAsText("query-id"));
+            ids.addAll(page.findValuesAsText(field));
             token = page.path("next-page-token").asText();
         } while (!token.isEmpty());
         return ids;

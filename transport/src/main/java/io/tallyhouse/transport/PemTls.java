@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -30,7 +32,7 @@ public final class PemTls implements Tls {
     /** @param authority the certificates that peers' must chain to; without it, those that the JDK trusts */
     public record Sources(Path certificate, Path key, Optional<Path> authority) {}
 
-    private record Contexts(List<ByteString> files, SslContext server, SslContext dialler) {}
+    private record Contexts(List<ByteString> files, SslContext server, SslContext http2, SslContext dialler) {}
 
     private final Sources sources;
     private final Collection<String> ownHosts;
@@ -66,6 +68,11 @@ public final class PemTls implements Tls {
     }
 
     @Override
+    public Optional<SslContext> http2Context() {
+        return Optional.of(contexts.http2());
+    }
+
+    @Override
     public void secureClient(Channel accepted) {
         accepted.pipeline().addFirst(contexts.server().newHandler(accepted.alloc(), handshakes));
     }
@@ -92,11 +99,16 @@ public final class PemTls implements Tls {
             if (sources.authority().isPresent()) {
                 dialler.trustManager(files.get(2).newInput());
             }
-            SslContext server = SslContextBuilder.forServer(
+            SslContextBuilder builder = SslContextBuilder.forServer(
                             files.get(0).newInput(), files.get(1).newInput())
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-            Contexts loaded = new Contexts(files, server, dialler.build());
+                    .protocols("TLSv1.3", "TLSv1.2");
+            SslContext server = builder.build();
+            builder.applicationProtocolConfig(new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    ApplicationProtocolNames.HTTP_2));
+            Contexts loaded = new Contexts(files, server, builder.build(), dialler.build());
             for (String host : ownHosts) {
                 tryOut(loaded, host);
             }

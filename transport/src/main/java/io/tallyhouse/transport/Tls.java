@@ -23,6 +23,11 @@ public interface Tls {
     /** For a server that builds its own pipeline. It changes when the certificate does. */
     Optional<SslContext> serverContext();
 
+    /** As {@link #serverContext}, for a port that speaks only HTTP/2. */
+    default Optional<SslContext> http2Context() {
+        return Optional.empty();
+    }
+
     /** The handshake's arithmetic runs off the network thread, so a flood of new connections delays no request. */
     void secureClient(Channel accepted);
 

@@ -5,7 +5,9 @@ import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
 import io.tallyhouse.catalog.table.proto.HoldRequest;
+import io.tallyhouse.catalog.table.proto.ListedPin;
 import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -14,6 +16,8 @@ import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Takes, renews and ends pins in their tables' shards. */
@@ -37,6 +41,24 @@ record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration
                                 .setNumber(number)
                                 .setLeaseMs(leaseMs(lease))))
                 .getPin();
+    }
+
+    @Override
+    public List<Listed> list(TableId from, long fromNumber, int limit) {
+        List<Listed> pins = new ArrayList<>();
+        for (int shard = from.shard(); shard <= shards.shards().size() && pins.size() < limit; shard++) {
+            boolean resumes = shard == from.shard();
+            TableQuery.Page.Builder page = TableQuery.Page.newBuilder()
+                    .setFrom(resumes ? fromNumber : 0)
+                    .setLimit(limit - pins.size());
+            TableId start = resumes ? from : new TableId(from.tenant(), shard, 0);
+            for (ListedPin pin :
+                    shards.read(query(target(start)).setPinsOfTenant(page)).getListedPinsList()) {
+                TableId table = new TableId(from.tenant(), shard, pin.getSerial());
+                pins.add(new Listed(table, pin.getNumber(), pin.getName(), pin.getSnapshotId(), pin.getExpiresAtMs()));
+            }
+        }
+        return pins;
     }
 
     @Override

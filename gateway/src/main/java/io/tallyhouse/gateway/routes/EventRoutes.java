@@ -37,10 +37,12 @@ public record EventRoutes(Backend backend, EventSink sink) implements RouteSet {
         }
         Map<String, String> implied =
                 request.header("Content-Type").map(EventRoutes::optionsOf).orElse(Map.of());
+        EventOptions options =
+                EventOptions.parse(name -> request.query(name).or(() -> Optional.ofNullable(implied.get(name))));
         EventPost post = new EventPost(
                 UnsafeByteOperations.unsafeWrap(request.body()),
-                EventOptions.parse(name -> request.query(name).or(() -> Optional.ofNullable(implied.get(name)))),
-                request.requestKey());
+                options,
+                request.requestKey(() -> options.fingerprint(request.body())));
         Receipt receipt = request.query("table-uuid")
                 .map(uuid -> appendByUuid(request, uuid, post))
                 .orElseGet(() -> appendByName(request, post));

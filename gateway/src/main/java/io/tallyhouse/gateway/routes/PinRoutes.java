@@ -6,8 +6,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -24,13 +22,11 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 
-/** Pins. A pin's id holds its table's UUID, so that it outlives a rename or drop. */
+/** A tenant's pins. */
 public record PinRoutes(Backend backend, FileListing files, Duration longestLife) implements RouteSet {
     /** A lease runs on log time, which a failover can stretch, and a read may start just before it ends. */
     private static final Duration CREDENTIAL_MARGIN = Duration.ofMinutes(10);
@@ -41,24 +37,6 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
 
     private static final String RESERVE = "reserve";
     private static final String WITH_LAYOUT = "with-layout";
-
-    private record PinId(TableId table, long number) {
-        /** Another tenant's pin is refused by its form alone, like one that could never exist. */
-        static PinId inPath(Request request) {
-            List<String> parts = Splitter.on('.').limit(2).splitToList(request.path("pin-id"));
-            Long number = Longs.tryParse(parts.getLast());
-            Optional<TableId> table = request.tenant().tableWithUuid(parts.getFirst());
-            if (table.isEmpty() || number == null || number < 0) {
-                throw Failure.NOT_FOUND.because("there is no such pin");
-            }
-            return new PinId(table.get(), number);
-        }
-
-        @Override
-        public String toString() {
-            return table + "." + number;
-        }
-    }
 
     @Override
     public void addTo(Routes routes) {

@@ -58,11 +58,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         routes.tenant(TenantRole.READ, POST, QUERIES, this::submit);
         routes.tenant(GET, QUERIES, request -> list(request, request.tenant().id()));
         routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)));
-        routes.tenant(
-                TenantRole.READ,
-                DELETE,
-                QUERIES + ONE,
-                request -> cancel(request, request.tenant().id()));
+        routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
         routes.tenant(GET, QUERIES + ONE + "/rows", this::rows);
         routes.tenant(GET, QUERIES + ONE + "/pages/{page}", this::arrowPage);
         routes.operator(GET, "/admin/v1/queries", request -> list(request, 0));
@@ -129,6 +125,18 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
 
     private static long waitMs(Request request) {
         return Math.min(request.queryNumber("wait-ms").orElse(0), MAX_WAIT_MS);
+    }
+
+    /** A credential that only reads must not stop another's work. */
+    private Response cancelAsTenant(Request request) {
+        if (!find(request)
+                .getQuery()
+                .getSubmitter()
+                .getCredential()
+                .equals(request.client().credential())) {
+            request.client().require(TenantRole.WRITE);
+        }
+        return cancel(request, request.tenant().id());
     }
 
     private Response cancel(Request request, int tenant) {

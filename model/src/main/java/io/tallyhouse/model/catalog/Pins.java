@@ -2,10 +2,17 @@ package io.tallyhouse.model.catalog;
 
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Leases that keep one snapshot's files through expiry, compaction, rename and drop. An ended pin is {@code EXPIRED}. */
 public interface Pins {
+    /** @param name empty once the table has been dropped */
+    record Listed(TableId table, long number, TableName name, long snapshotId, long expiresAtMs) {}
+
+    /** The pins and holds of this table's tenant, by shard, table and number, from this one on. */
+    List<Listed> list(TableId from, long fromNumber, int limit);
+
     /** Pins a retained or tagged snapshot, by default the head. A lease above the longest life of a pin is {@code INVALID}. */
     Pin pin(TableRef table, OptionalLong snapshotId, Duration lease);
 

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableBiMap;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import io.tallyhouse.model.Failure;
 import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +61,15 @@ public record EventOptions(
                 given.apply("ignore").stream()
                         .flatMap(names -> Splitter.on(',').trimResults().splitToStream(names.toLowerCase(Locale.ROOT)))
                         .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    /** The same bytes are other rows under other options. The format is left out, since only one can read them. */
+    public long fingerprint(byte[] body) {
+        List<?> meaning = List.of(
+                charset, delimiter, decimalMark, timezone.map(ZoneId::normalized), epochUnit, new TreeSet<>(ignored));
+        HashFunction hash = Hashing.farmHashFingerprint64();
+        return hash.hashBytes(body).asLong()
+                ^ hash.hashString(meaning.toString(), UTF_8).asLong();
     }
 
     private static <T> Optional<T> choice(

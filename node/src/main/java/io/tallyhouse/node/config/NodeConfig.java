@@ -9,6 +9,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.transport.PemTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +122,19 @@ public final class NodeConfig {
 
     public InetSocketAddress s3ListenAddress() {
         return listenAddress(self.s3Url().getAuthority());
+    }
+
+    public Optional<InetSocketAddress> flightListenAddress() {
+        return flightUrl().map(url -> listenAddress(url.getAuthority()));
+    }
+
+    public Optional<URI> flightUrl() {
+        return settings.get(NodeSettings.FLIGHT_PORT)
+                .map(port -> URI.create("%s://%s:%d"
+                        .formatted(
+                                tlsSources.isPresent() ? "grpc+tls" : "grpc",
+                                self.url().getHost(),
+                                port)));
     }
 
     private InetSocketAddress listenAddress(String advertised) {

@@ -1,8 +1,10 @@
 package io.tallyhouse.node.config;
 
 import ch.qos.logback.classic.Level;
+import com.google.common.net.HostAndPort;
 import io.tallyhouse.model.Setting;
 import java.util.List;
+import java.util.Optional;
 
 /** Options of the process itself. */
 public final class NodeSettings {
@@ -31,6 +33,14 @@ public final class NodeSettings {
             "listen.plaintext-beyond-loopback",
             false,
             "Allows listening beyond loopback without TLS, so that tokens and data cross the network unencrypted.");
+    public static final Setting<Optional<Integer>> FLIGHT_PORT = new Setting<>(
+            "flight.port",
+            "",
+            "The port for Arrow Flight SQL, on the host of this member's url. Without it there is none.",
+            text -> Optional.of(text)
+                    .filter(given -> !given.isEmpty())
+                    .map(given -> HostAndPort.fromParts("host", Integer.parseInt(given))
+                            .getPort()));
     public static final Setting<Level> LOG_LEVEL =
             new Setting<>("log.level", "info", "One of error, warn, info and debug.", NodeSettings::level);
 
@@ -44,6 +54,7 @@ public final class NodeSettings {
             TLS_KEY,
             TLS_AUTHORITY,
             LISTEN_HOST,
+            FLIGHT_PORT,
             PLAINTEXT_BEYOND_LOOPBACK,
             LOG_LEVEL);
 

@@ -32,7 +32,12 @@ public record ClusterFile(
      * @param dir the data directory
      */
     public record Entry(
-            String id, URI url, @JsonProperty("s3-url") URI s3Url, long pid, String dir) {}
+            String id,
+            URI url,
+            @JsonProperty("s3-url") URI s3Url,
+            @JsonProperty("flight-url") @Nullable URI flightUrl,
+            long pid,
+            String dir) {}
 
     public ClusterFile {
         nodes = List.copyOf(nodes);

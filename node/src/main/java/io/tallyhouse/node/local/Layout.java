@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * two stay outside the third, so that a node still starts after its disk is wiped.
  */
 record Layout(Path directory) {
-    private static final int PORTS_PER_NODE = 3;
+    private static final int PORTS_PER_NODE = 4;
     private static final int MAX_NODES = (PortRange.SIZE - 1) / PORTS_PER_NODE;
     private static final int MAX_FIRST_PORT = 65536 - PortRange.SIZE;
     private static final String FIRST_NODE = "node1";
@@ -113,6 +113,9 @@ record Layout(Path directory) {
         for (String id : ids(nodes)) {
             lines.putAll(
                     Members.lines(id, "127.0.0.1:" + (port + 2), loopback(scheme, port), loopback(scheme, port + 1)));
+            if (id.equals(self)) {
+                lines.put(NodeSettings.FLIGHT_PORT.key(), Integer.toString(port + 3));
+            }
             port += PORTS_PER_NODE;
         }
         return lines;

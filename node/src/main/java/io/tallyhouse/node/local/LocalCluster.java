@@ -244,6 +244,7 @@ public final class LocalCluster implements AutoCloseable {
                     id,
                     config.self().url(),
                     config.self().s3Url(),
+                    config.flightUrl().orElse(null),
                     processes.latestPid(id),
                     config.directory().toString()));
         }

@@ -21,6 +21,7 @@ import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.results.PageWriter;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -35,6 +36,9 @@ final class Run {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
     private static final int MAX_MESSAGE_CHARS = 4000;
+    /** These refusals do not show that an earlier sending of the same write was refused too. */
+    private static final Set<Failure> BEFORE_THE_KEY =
+            Set.of(Failure.UNAUTHENTICATED, Failure.FORBIDDEN, Failure.EXPIRED);
 
     private final Query query;
     private final Job job;
@@ -70,6 +74,21 @@ final class Run {
     /** Whether this is news. */
     boolean abandon() {
         return !abandoned.getAndSet(true);
+    }
+
+    /** A statement may compute for hours without a call that would be refused. A cancel cannot undo a commit. */
+    void cancelIfRevoked() {
+        try {
+            try {
+                workshop.submitters().confirm(query);
+            } catch (RequestException refusal) {
+                if (!Workshop.mayPass(refusal)) {
+                    workshop.ledger().cancel(query.getId());
+                }
+            }
+        } catch (RequestException notNow) {
+            LOG.debug("cannot cancel query {}: {}", query.getId().getUuid(), notNow.getMessage());
+        }
     }
 
     boolean leftOthersWaiting() {
@@ -131,8 +150,7 @@ final class Run {
 
     private Problem problem(RequestException failure) {
         String message = Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE_CHARS, "...");
-        boolean lostItsRights = failure.failure() == Failure.UNAUTHENTICATED || failure.failure() == Failure.FORBIDDEN;
-        if (committing && lostItsRights) {
+        if (committing && BEFORE_THE_KEY.contains(failure.failure())) {
             return QueryStates.problem(Failure.UNKNOWN.because("the write may or may not have landed: " + message));
         }
         return QueryStates.problem(

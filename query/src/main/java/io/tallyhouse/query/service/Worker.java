@@ -23,6 +23,8 @@ final class Worker implements AutoCloseable {
     /** It carries progress one way and cancellations the other. */
     private static final Duration BEAT = Duration.ofMillis(300);
 
+    private static final Duration RIGHTS_CHECK = Duration.ofSeconds(2);
+
     private final String node;
     private final Workshop workshop;
     private final Tidier tidier;
@@ -33,6 +35,7 @@ final class Worker implements AutoCloseable {
     private final Semaphore wakeUps = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
     private long nextBeatNanos = System.nanoTime();
+    private long nextRightsCheckNanos = System.nanoTime();
 
     private Worker(String node, Workshop workshop, Tidier tidier, BooleanSupplier accepting, Settings settings) {
         this.node = node;
@@ -89,6 +92,10 @@ final class Worker implements AutoCloseable {
     }
 
     private void step(boolean woken) {
+        if (System.nanoTime() - nextRightsCheckNanos >= 0) {
+            nextRightsCheckNanos = System.nanoTime() + RIGHTS_CHECK.toNanos();
+            runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked));
+        }
         boolean mustBeat = woken || (!runs.isEmpty() && System.nanoTime() - nextBeatNanos >= 0);
         if (!mustBeat) {
             QueryReply due = workshop.ledger().due(room());

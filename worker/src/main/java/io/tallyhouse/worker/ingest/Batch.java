@@ -89,8 +89,8 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
             ObjectStore store, TableId table, TableLayout layout, List<?> partition, List<StructLike> rows) {
         StoreOutputFile file = new TableFileIO(store, table)
                 .newOutputFile(TablePaths.uri(table, "data/events-" + UUID.randomUUID() + ".parquet"));
-        RowWriter writer =
-                new RowWriter(file, layout.schema(), RowWriter.statistics(layout.definition(), layout.schema()));
+        RowWriter writer = new RowWriter(
+                file, layout.schema(), RowWriter.statistics(layout.definition(), layout.schema()), rows.size());
         rows.forEach(writer::add);
         FileAppender<?> written = writer.finish();
         DataFiles.Builder entry = DataFiles.builder(layout.defaultSpec())

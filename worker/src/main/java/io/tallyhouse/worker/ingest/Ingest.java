@@ -142,7 +142,11 @@ public final class Ingest implements EventSink, AutoCloseable {
             if (refusal.failure() == Failure.CONFLICT || (mayBeOneKey && refuseBadKeys(table.id(), batch))) {
                 return false;
             }
-            throw refusal;
+            // The files are ours. A final refusal would be false of the post, whose twin may be landing elsewhere.
+            throw mayBeOneKey || refusal.failure() == Failure.NOT_FOUND
+                    ? Failure.UNAVAILABLE.because(
+                            "the events' file was not committed: " + refusal.getMessage(), refusal)
+                    : refusal;
         }
         boolean landed = result.getKnownKeysCount() == 0;
         batch.rows().forEach((post, rows) -> {

@@ -59,6 +59,7 @@ final class Leases {
         PinRow pin = stored(table, number);
         if (pin != null) {
             table.delete(key(table, number));
+            table.delete(PinIndex.key(table.id.tenant(), table.id.serial(), number));
             table.row.removeReservations(number);
             Timers.cancel(table, pin.getLeaseEndMs(), Timers.Action.END_PIN, subject(number));
             HeldSnapshots.adjust(table, pin.getSnapshotId(), -1, 0);
@@ -116,6 +117,7 @@ final class Leases {
 
     private static PinRow start(TableEdit table, long number, PinRow.Builder pin, long leaseMs, long lifeMs) {
         HeldSnapshots.adjust(table, pin.getSnapshotId(), 1, 0);
+        table.put(PinIndex.key(table.id.tenant(), table.id.serial(), number), TableEdit.NO_VALUE);
         return extend(
                 table, number, pin.setLifeEndMs(table.now.logTimeMs() + lifeMs).build(), leaseMs);
     }

@@ -23,6 +23,8 @@ final class TableQueries {
             case NAMING -> naming(target, now, rows);
             case DUE -> DueQueues.due(rows, target.getShard(), query.getDue(), now);
             case SURVEY -> TableReply.newBuilder().setSurvey(DueQueues.survey(rows, now));
+            case PINS_OF_TENANT ->
+                TableReply.newBuilder().addAllListedPins(PinIndex.page(target, query.getPinsOfTenant(), rows));
             case TABLES ->
                 TableReply.newBuilder()
                         .addAllTables(Tenants.allTables(

@@ -1,0 +1,82 @@
+package io.tallyhouse.node.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "sql",
+        description = {
+            "Run SQL: the statements given, those on standard input, or at a terminal a shell.",
+            "Ctrl-C cancels the statement that is running."
+        },
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = {
+            "  tallyhouse sql 'SELECT name, count(*) FROM web.events GROUP BY 1' --tenant acme --dir /tmp/warehouse",
+            "  tallyhouse sql --namespace web --format csv < funnel.sql > funnel.csv",
+            "  tallyhouse sql --detach < model.sql"
+        })
+public final class SqlCommand extends ClientCommand {
+    @Mixin
+    TenantOptions options;
+
+    @Mixin
+    QueryOutput output;
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "SQL",
+            description = "Statements, with semicolons between. The first to fail stops the rest.")
+    @Nullable
+    String sql;
+
+    @Option(names = "--namespace", paramLabel = "N", description = "Where tables named without one are looked for.")
+    String namespace = "";
+
+    @Option(names = "--detach", description = "Submit one statement, print its id and return. See `tallyhouse query`.")
+    boolean detach;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        options.asTenant(tenant -> {
+            Queries queries = tenant.queries().in(namespace);
+            try (Foreground foreground = new Foreground(queries)) {
+                Consumer<String> run = statement -> output.show(foreground.submit(statement), spec.commandLine());
+                if (sql == null && !detach && System.console() != null) {
+                    new SqlShell(tenant.name(), run, foreground::cancel).serve();
+                } else if (detach) {
+                    detach(queries, statements());
+                } else {
+                    statements().forEach(run);
+                }
+            }
+        });
+        return 0;
+    }
+
+    private void detach(Queries queries, List<String> statements) {
+        if (statements.size() != 1) {
+            throw Failure.INVALID.because("--detach takes one statement, not " + statements.size());
+        }
+        print(queries.submit(statements.getFirst()).status());
+    }
+
+    private List<String> statements() throws IOException {
+        String script = sql != null
+                ? sql
+                : UTF_8.newDecoder()
+                        .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+                        .toString();
+        return SqlScript.parse(script).statements();
+    }
+}

@@ -1,0 +1,98 @@
+package io.tallyhouse.query.flight;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Splitter;
+import com.google.common.io.BaseEncoding;
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.arrow.flight.CallHeaders;
+import org.apache.arrow.flight.FlightConstants;
+import org.apache.arrow.flight.FlightProducer.CallContext;
+import org.apache.arrow.flight.auth2.Auth2Constants;
+import org.apache.arrow.flight.auth2.AuthUtilities;
+import org.apache.arrow.flight.auth2.CallHeaderAuthenticator;
+
+/** Signs callers in, by client id and secret or by access token. Each call's HTTP requests are checked again. */
+final class Callers implements CallHeaderAuthenticator {
+    /** Drivers never refresh the bearer token that the handshake gives them, so ours wraps what they signed in with. */
+    private static final String WRAPPED_SECRET = "basic.";
+
+    private static final int MAX_CALLERS = 10_000;
+    private static final int MAX_HEADER_CHARS = 2048;
+
+    private final Tallyhouse house;
+    private final Cache<String, Tenant> signedIn = Caffeine.newBuilder()
+            .maximumSize(MAX_CALLERS)
+            .expireAfterWrite(Duration.ofSeconds(30))
+            .build();
+
+    Callers(Tallyhouse house) {
+        this.house = house;
+    }
+
+    @Override
+    public AuthResult authenticate(CallHeaders headers) {
+        String bearer = Optional.ofNullable(AuthUtilities.getValueFromAuthHeader(headers, Auth2Constants.BASIC_PREFIX))
+                .map(basic -> WRAPPED_SECRET + basic)
+                .or(() -> Optional.ofNullable(
+                        AuthUtilities.getValueFromAuthHeader(headers, Auth2Constants.BEARER_PREFIX)))
+                .filter(given -> given.length() <= MAX_HEADER_CHARS)
+                .orElseThrow(() -> Statuses.of(Failure.UNAUTHENTICATED.because(
+                        "sign in with a client id as the user and its secret as the password")));
+        Statuses.translating(() -> tenant(bearer));
+        return new AuthResult() {
+            @Override
+            public String getPeerIdentity() {
+                return bearer;
+            }
+
+            @Override
+            public void appendToOutgoingHeaders(CallHeaders outgoing) {
+                outgoing.insert(Auth2Constants.AUTHORIZATION_HEADER, Auth2Constants.BEARER_PREFIX + bearer);
+            }
+        };
+    }
+
+    Tenant tenant(CallContext call) {
+        return tenant(call.peerIdentity());
+    }
+
+    /** The JDBC driver sends the options of its URL that it does not know as headers. */
+    Queries queries(CallContext call) {
+        String namespace =
+                call.getMiddleware(FlightConstants.HEADER_KEY).headers().get("namespace");
+        return tenant(call).queries().in(Objects.requireNonNullElse(namespace, ""));
+    }
+
+    private Tenant tenant(String bearer) {
+        Tenant tenant = signedIn.getIfPresent(bearer);
+        if (tenant == null) {
+            tenant = bearer.startsWith(WRAPPED_SECRET)
+                    ? signIn(bearer.substring(WRAPPED_SECRET.length()))
+                    : house.signIn(bearer);
+            signedIn.put(bearer, tenant);
+        }
+        return tenant;
+    }
+
+    private Tenant signIn(String basic) {
+        List<String> parts = BaseEncoding.base64().canDecode(basic)
+                ? Splitter.on(':')
+                        .limit(2)
+                        .splitToList(new String(BaseEncoding.base64().decode(basic), UTF_8))
+                : List.of();
+        if (parts.size() != 2) {
+            throw Failure.UNAUTHENTICATED.because("the user and password are malformed");
+        }
+        return house.signIn(parts.getFirst(), parts.getLast());
+    }
+}

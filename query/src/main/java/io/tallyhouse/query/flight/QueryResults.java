@@ -1,0 +1,80 @@
+package io.tallyhouse.query.flight;
+
+import io.tallyhouse.client.Query;
+import io.tallyhouse.client.QueryStatus;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorLoader;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.VectorUnloader;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** A query's stored pages, as Flight wants them. */
+final class QueryResults {
+    private static final Duration CANCEL_CHECK = Duration.ofMillis(500);
+
+    private QueryResults() {}
+
+    /** A caller that goes away while it waits takes its query with it, as a database's client does. */
+    static QueryStatus.Result await(Query query, BooleanSupplier callerIsGone) {
+        return query.await(CANCEL_CHECK, _ -> {
+            if (callerIsGone.getAsBoolean()) {
+                query.cancel();
+            }
+        });
+    }
+
+    /** It has no fields for a write that was only described. */
+    static Schema schema(Query query, BooleanSupplier callerIsGone) {
+        if (await(query, callerIsGone).pages() == 0) {
+            return new Schema(List.of());
+        }
+        try {
+            return MessageSerializer.deserializeSchema(
+                    new ReadChannel(Channels.newChannel(new ByteArrayInputStream(query.arrowPage(0)))));
+        } catch (IOException damaged) {
+            throw new UncheckedIOException(damaged);
+        }
+    }
+
+    static void send(Query query, Streams.Sink sink) throws IOException {
+        int pages = await(query, sink.listener()::isCancelled).pages();
+        try (ArrowStreamReader first = page(query, 0, sink.memory())) {
+            VectorSchemaRoot sent = first.getVectorSchemaRoot();
+            // Dictionaries are read with the first batch, and must be sent before it.
+            boolean more = first.loadNextBatch();
+            sink.listener().start(sent, first);
+            for (; more; more = first.loadNextBatch()) {
+                sink.put();
+            }
+            for (int page = 1; page < pages; page++) {
+                try (ArrowStreamReader later = page(query, page, sink.memory())) {
+                    copy(later, sent, sink);
+                }
+            }
+        }
+    }
+
+    private static void copy(ArrowStreamReader page, VectorSchemaRoot sent, Streams.Sink sink) throws IOException {
+        while (page.loadNextBatch()) {
+            try (ArrowRecordBatch batch = new VectorUnloader(page.getVectorSchemaRoot()).getRecordBatch()) {
+                new VectorLoader(sent).load(batch);
+            }
+            sink.put();
+        }
+    }
+
+    private static ArrowStreamReader page(Query query, int page, BufferAllocator memory) {
+        return new ArrowStreamReader(new ByteArrayInputStream(query.arrowPage(page)), memory);
+    }
+}
