@@ -177,7 +177,8 @@ final class Node implements AutoCloseable {
                 clock,
                 metrics));
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
-        Queries queries = own(new Queries(new QueryLedger(groups), objects, settings));
+        Queries queries = new Queries(new QueryLedger(groups), objects, settings);
+        NodeQueries sql = own(new NodeQueries(config, security));
         cluster.attach(new NodeParts(store, queries::runningHere, metrics, config.directory()));
         Backend backend = new Backend(
                 catalog,
@@ -204,6 +205,7 @@ final class Node implements AutoCloseable {
                         new AuditRoutes(new Audit(catalog, objects, clock)::page)),
                 settings,
                 metrics));
+        sql.startWorker(own(queries), cluster, metrics);
     }
 
     @Override

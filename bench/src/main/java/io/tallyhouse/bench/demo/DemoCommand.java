@@ -6,17 +6,16 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.node.Subcommand;
-import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,13 +24,12 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "demo",
         description =
-                "Start three nodes, stream events from three tenants while one node is killed, and check every row.",
+                "Start three nodes, stream three tenants' events, run SQL models over them, and kill a node meanwhile.",
         footerHeading = "%nExample:%n",
         footer = "  tallyhouse demo")
 public final class DemoCommand implements Subcommand {
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
-    private static final int COMMITS_BEFORE_KILL = 40;
-    private static final int COMMITS = 100;
+    private static final Duration STREAMING_AFTER_KILL = Duration.ofSeconds(4);
     /** These nodes live for seconds, so the optimizing compiler would only take cores from them. */
     private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx768m");
 
@@ -56,78 +54,83 @@ public final class DemoCommand implements Subcommand {
         return passed ? 0 : 1;
     }
 
-    private boolean run(LocalCluster cluster, Tallyhouse house) {
+    private boolean run(LocalCluster cluster, Tallyhouse house) throws InterruptedException {
         Admin admin = house.admin(cluster.adminToken());
         List<Customer> customers = TENANTS.stream()
                 .map(name -> new Customer(house, admin.createTenant(name)))
                 .toList();
-        say("Created the tenants %s, each with a token and a table %s.", String.join(", ", TENANTS), Customer.TABLE);
-
-        say("Each uploads and commits %d Parquet files of %d events...", COMMITS, Customer.ROWS_PER_COMMIT);
-        CompletableFuture<Void> underWay = new CompletableFuture<>();
-        AtomicInteger commits = new AtomicInteger();
-        Runnable count = () -> {
-            if (commits.incrementAndGet() == COMMITS_BEFORE_KILL * customers.size()) {
-                underWay.complete(null);
-            }
-        };
-        CompletableFuture<Void> streams = CompletableFuture.allOf(customers.stream()
+        say("%s post their shops' events as JSON. The first post makes the table.", String.join(", ", TENANTS));
+        customers.forEach(Customer::post);
+        AtomicBoolean streaming = new AtomicBoolean(true);
+        List<CompletableFuture<Void>> streams = customers.stream()
                 .map(customer ->
-                        CompletableFuture.runAsync(() -> customer.stream(COMMITS, count), Thread::startVirtualThread))
-                .toArray(CompletableFuture<?>[]::new));
-        Futures.await(CompletableFuture.anyOf(underWay, streams));
-        URI leader = customers.getFirst().leader();
-        ClusterFile.Entry victim = cluster.nodes().stream()
-                .filter(node -> node.url().equals(leader))
-                .findAny()
-                .orElseThrow();
-        cluster.process(victim.id()).orElseThrow().destroyForcibly();
-        say("kill -9 %s, which leads %s's table, in mid-stream...", victim.id(), TENANTS.getFirst());
-        Futures.await(streams);
-
-        say("Reading each table back through a node that did not take its last commit:%n");
-        say("%-8s %7s %6s %6s  %-6s %-13s %s", "tenant", "commits", "rows", "via", "check", "busiest page", "revenue");
-        boolean passed = true;
-        for (Customer customer : customers) {
-            passed &= readBack(
-                    customer,
-                    cluster.nodes().stream()
-                            .filter(node -> !node.equals(victim) && !node.url().equals(customer.leader()))
-                            .findFirst()
-                            .orElseThrow());
+                        CompletableFuture.runAsync(() -> customer.stream(streaming::get), Thread::startVirtualThread))
+                .toList();
+        boolean passed;
+        try {
+            say("While they stream, each builds a funnel and a retention table in SQL:%n%n%s;", Models.FUNNEL);
+            passed = runModels(customers);
+            String victim = cluster.nodes().getFirst().id();
+            say("%nkill -9 %s, and the same again while they stream on:", victim);
+            cluster.process(victim).orElseThrow().destroyForcibly();
+            Thread.sleep(STREAMING_AFTER_KILL);
+            passed &= runModels(customers);
+        } finally {
+            streaming.set(false);
         }
-        say("%nCheck: the rows read are exactly those written, and no two commits share a snapshot id.");
+        streams.forEach(Futures::await);
+        say(
+                "%nThe streams have ended, with %,d events:",
+                customers.stream().mapToLong(Customer::events).sum());
+        passed &= runModels(customers);
+        say("%nCheck: each model's counts are those of whole posts, and miss none acknowledged before it began.");
         boolean isolated = customers.getFirst().isKeptOutOf(house, customers.getLast());
         say(
                 "%s's token %s %s's table.",
                 TENANTS.getFirst(), isolated ? "is refused for" : "REACHES", TENANTS.getLast());
-
-        say("%n%-16s %7s %7s %7s", "ms", "median", "p90", "max");
-        sayTimes("write and upload", customers.stream().flatMap(customer -> customer.uploadNanos().stream()));
-        sayTimes("commit", customers.stream().flatMap(customer -> customer.commitNanos().stream()));
-        say("These include cold code and the failover. `./tallyhouse bench commit` measures properly.");
+        sayLatency(customers);
         return passed && isolated;
     }
 
-    private boolean readBack(Customer customer, ClusterFile.Entry node) {
-        try (Tallyhouse elsewhere = Tallyhouse.connect(List.of(node.url()))) {
-            Customer.Findings found = customer.readBack(elsewhere);
+    private boolean runModels(List<Customer> customers) {
+        List<CompletableFuture<Customer.Findings>> running = customers.stream()
+                .map(customer -> CompletableFuture.supplyAsync(customer::runModels, Thread::startVirtualThread))
+                .toList();
+        say(
+                "%n%-8s %7s %7s %7s %8s   %-19s %6s  %s",
+                "tenant", "visit", "sign-up", "cart", "purchase", "back in week 1 2 3", "s", "check");
+        boolean exact = true;
+        for (int index = 0; index < customers.size(); index++) {
+            Customer.Findings found = Futures.await(running.get(index));
+            List<Long> funnel = found.funnel();
+            String retention = found.retention().stream()
+                    .skip(1)
+                    .map(users -> 100 * users / found.retention().getFirst() + "%")
+                    .collect(Collectors.joining("  "));
             say(
-                    "%-8s %7d %6d %6s  %-6s %-13s %.2f",
-                    customer.name(),
-                    found.commits(),
-                    found.rows(),
-                    node.id(),
-                    found.exact() ? "ok" : "FAILED",
-                    found.busiestPage(),
-                    found.revenue());
-            return found.exact();
+                    "%-8s %7d %7d %7d %8d   %-19s %6.1f  %s",
+                    customers.get(index).name(),
+                    funnel.get(0),
+                    funnel.get(1),
+                    funnel.get(2),
+                    funnel.get(3),
+                    retention,
+                    found.time().toMillis() / 1000.0,
+                    found.exact() ? "ok" : "FAILED");
+            exact &= found.exact();
         }
+        return exact;
     }
 
-    private void sayTimes(String step, Stream<Long> nanos) {
-        double[] ms = nanos.mapToDouble(time -> time / 1e6).sorted().toArray();
-        say("%-16s %7.1f %7.1f %7.1f", step, ms[ms.length / 2], ms[ms.length * 9 / 10], ms[ms.length - 1]);
+    private void sayLatency(List<Customer> customers) {
+        double[] ms = customers.stream()
+                .flatMap(customer -> customer.postNanos().stream())
+                .mapToDouble(nanos -> nanos / 1e6)
+                .sorted()
+                .toArray();
+        say("%nCommit latency of %d posts, from sending JSON to its Parquet being committed on a majority:", ms.length);
+        say("median %.1f ms, p90 %.1f ms, max %.1f ms", ms[ms.length / 2], ms[ms.length * 9 / 10], ms[ms.length - 1]);
+        say("That includes cold code and the failover. `./tallyhouse bench commit` measures the commit alone.");
     }
 
     @FormatMethod

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
+import java.io.Console;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -33,9 +35,13 @@ final class QueryOutput {
 
     private long loggedSeconds;
 
+    static boolean atTerminal() {
+        return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    }
+
     void show(Query query, CommandLine command) {
         PrintWriter notes = quiet ? new PrintWriter(Writer.nullWriter()) : command.getErr();
-        boolean terminal = System.console() != null;
+        boolean terminal = atTerminal();
         Stopwatch waited = Stopwatch.createStarted();
         loggedSeconds = 0;
         QueryStatus.Result result;

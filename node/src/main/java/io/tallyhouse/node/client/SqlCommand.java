@@ -52,7 +52,7 @@ public final class SqlCommand extends ClientCommand {
             Queries queries = tenant.queries().in(namespace);
             try (Foreground foreground = new Foreground(queries)) {
                 Consumer<String> run = statement -> output.show(foreground.submit(statement), spec.commandLine());
-                if (sql == null && !detach && System.console() != null) {
+                if (sql == null && !detach && QueryOutput.atTerminal()) {
                     new SqlShell(tenant.name(), run, foreground::cancel).serve();
                 } else if (detach) {
                     detach(queries, statements());

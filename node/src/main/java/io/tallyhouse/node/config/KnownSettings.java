@@ -9,6 +9,7 @@ import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.query.engine.EngineSettings;
 import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.store.StoreSettings;
@@ -37,6 +38,7 @@ public final class KnownSettings {
                     IcebergSettings.ALL,
                     IngestSettings.ALL,
                     QuerySettings.ALL,
+                    EngineSettings.ALL,
                     WorkerSettings.ALL)
             .flatMap(List::stream)
             .distinct()

@@ -40,7 +40,10 @@ public final class Queries implements QueryService, AutoCloseable {
                 .build();
     }
 
-    /** @param accepting false while the node should take no new query */
+    /**
+     * @param engine is closed with the worker
+     * @param accepting false while the node should take no new query
+     */
     public void startWorker(
             String node, Engine engine, Submitters submitters, BooleanSupplier accepting, MeterRegistry metrics) {
         Workshop workshop = new Workshop(ledger, engine, submitters, results, metrics);
@@ -49,7 +52,7 @@ public final class Queries implements QueryService, AutoCloseable {
     }
 
     public int runningHere() {
-        return worker.map(Worker::running).orElse(0);
+        return worker.map(Worker::busy).orElse(0);
     }
 
     @Override

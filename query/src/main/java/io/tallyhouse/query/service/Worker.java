@@ -34,6 +34,7 @@ final class Worker implements AutoCloseable {
     private final Map<Run, Thread> runs = new ConcurrentHashMap<>();
     private final Semaphore wakeUps = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
+    private volatile boolean claiming;
     private long nextBeatNanos = System.nanoTime();
     private long nextRightsCheckNanos = System.nanoTime();
 
@@ -57,6 +58,11 @@ final class Worker implements AutoCloseable {
         return runs.size();
     }
 
+    /** Counts a claim that is under way too, so that a drain never sees none just before one starts. */
+    int busy() {
+        return (claiming ? 1 : 0) + running();
+    }
+
     /** A worker that is half full leaves the query to whichever polls first, which spreads the load. */
     void wake() {
         if (running() * 2 < slots) {
@@ -71,6 +77,7 @@ final class Worker implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
         runs.forEach(Worker::stop);
         tidier.close();
+        workshop.engine().close();
     }
 
     private void serve() {
@@ -103,7 +110,12 @@ final class Worker implements AutoCloseable {
             mustBeat = due.getBeatDue();
         }
         if (mustBeat) {
-            beat();
+            claiming = true;
+            try {
+                beat();
+            } finally {
+                claiming = false;
+            }
         }
     }
 

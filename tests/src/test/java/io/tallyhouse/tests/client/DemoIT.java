@@ -13,8 +13,9 @@ class DemoIT {
         List<String> lines = Run.of("demo --scratch", scratch).lines();
 
         assertThat(lines)
-                .filteredOn(line -> line.matches("\\w+ +100 +5000 .* ok .*"))
-                .hasSize(3);
+                .filteredOn(line -> line.matches("\\w+( +\\d+){4}( +\\d+%){3} .* ok"))
+                .hasSize(9);
+        assertThat(lines).anyMatch(line -> line.startsWith("median "));
         assertThat(scratch).isEmptyDirectory();
         assertThat(ProcessHandle.current().children())
                 .noneMatch(child -> child.info().commandLine().orElse("").contains(scratch.toString()));

@@ -78,6 +78,20 @@ public final class TestNode {
         signal("CONT");
     }
 
+    /** Stops the processes that run its SQL, so that its queries stay running, and returns them to be killed. */
+    public List<ProcessHandle> freezeSandboxes() throws IOException {
+        List<ProcessHandle> sandboxes = cluster.process(id())
+                .orElseThrow()
+                .descendants()
+                .filter(child -> child.info().commandLine().orElse("").contains("ChildMain"))
+                .toList();
+        assertThat(sandboxes).isNotEmpty();
+        for (ProcessHandle sandbox : sandboxes) {
+            run("sh", "-c", "kill -STOP " + sandbox.pid());
+        }
+        return sandboxes;
+    }
+
     /** Kills it and clears the machine's memory, so that it cannot prove its disk current when it is next started. */
     public void powerOff() throws IOException {
         kill();

@@ -1,0 +1,59 @@
+package io.tallyhouse.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.client.http.Trust;
+import io.tallyhouse.cluster.Cluster;
+import io.tallyhouse.cluster.ClusterNode;
+import io.tallyhouse.cluster.Role;
+import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.query.engine.DuckEngine;
+import io.tallyhouse.query.flight.FlightPort;
+import io.tallyhouse.query.service.Queries;
+import io.tallyhouse.transport.PemTls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+
+/** The parts of SQL that are clients of this node's own HTTP port: Flight SQL, and on a worker the engine. */
+final class NodeQueries implements AutoCloseable {
+    private final NodeConfig config;
+    private final Gateway.Security security;
+    private final Tallyhouse self;
+    private final Optional<FlightPort> flight;
+
+    NodeQueries(NodeConfig config, Gateway.Security security) throws IOException {
+        this.config = config;
+        this.security = security;
+        this.self = Tallyhouse.connect(
+                List.of(config.self().url()),
+                Timeouts.DEFAULT,
+                Trust.of(config.tlsSources().flatMap(PemTls.Sources::authority)));
+        Optional<InetSocketAddress> address = config.flightListenAddress();
+        this.flight = address.isPresent()
+                ? Optional.of(new FlightPort(address.get(), self, security.tls()::http2Context))
+                : Optional.empty();
+    }
+
+    /** Call it once the HTTP port is open. */
+    void startWorker(Queries queries, Cluster cluster, MeterRegistry metrics) {
+        String id = config.self().id();
+        if (config.self().roles().contains(Role.WORKER)) {
+            queries.startWorker(
+                    id,
+                    DuckEngine.start(config.settings(), config.directory().resolve("sql"), metrics),
+                    new LocalSubmitters(self, security),
+                    () -> cluster.map().node(id).filter(ClusterNode::isActive).isPresent(),
+                    metrics);
+        }
+    }
+
+    @Override
+    public void close() {
+        flight.ifPresent(FlightPort::close);
+        self.close();
+    }
+}
