@@ -62,6 +62,9 @@ public record Ordeal(Target target, Machine victim, Impairments impairments, Dur
         Set<Integer> ledWhenSlow = shardsLed();
         clock.awaitUnlessPast(slow.toNanos());
         impairments.clear();
+        if (target.metrics().sum("replication_log_sync_seconds_max") * 1000 < syncDelay.toMillis()) {
+            throw new IllegalStateException("no sync was slow, so the library did not take effect");
+        }
 
         clock.awaitUnlessPast(slow.toNanos() + GAP.toNanos());
         probes.findLeaders();

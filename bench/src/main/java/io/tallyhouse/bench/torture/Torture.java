@@ -10,6 +10,7 @@ import io.tallyhouse.bench.torture.fault.Fault;
 import io.tallyhouse.bench.torture.fault.Nemesis;
 import io.tallyhouse.bench.torture.fault.Network;
 import io.tallyhouse.bench.torture.history.Event.Answered;
+import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Sent;
 import io.tallyhouse.bench.torture.history.Event.Struck;
 import io.tallyhouse.bench.torture.history.Event.Unexpected;
@@ -152,10 +153,12 @@ record Torture(
 
     /** Clients see a bug only as a 500, which a fault could also cause. */
     private void noteLoggedErrors(History history) throws IOException {
+        boolean disksWereFull = history.all(DisksFull.class).findAny().isPresent();
         try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
             for (Path log : logs) {
                 Files.readAllLines(log).stream()
                         .filter(line -> line.contains(" ERROR ") && !line.contains("damaged"))
+                        .filter(line -> !(disksWereFull && line.contains("No space left")))
                         .forEach(line -> history.unexpected(log.getFileName() + " has " + line));
             }
         }

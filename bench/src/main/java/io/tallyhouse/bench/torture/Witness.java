@@ -33,6 +33,9 @@ import java.util.concurrent.TimeUnit;
 record Witness(List<URI> urls, String adminToken, long seed, Duration length, Set<Load> loads, PrintWriter out) {
     private static final Duration ROUND = Duration.ofMinutes(5);
     private static final Duration POLL = Duration.ofMillis(250);
+    /** Under load alone, a follower can lag for a moment. */
+    private static final long SHORTEST_FAULT_US = 3_000_000;
+
     private static final int SHOWN_VIOLATIONS = 5;
     private static final int SHOWN_CHARACTERS = 600;
 
@@ -113,8 +116,10 @@ record Witness(List<URI> urls, String adminToken, long seed, Duration length, Se
                     Thread.sleep(POLL);
                 }
                 Struck seen = new Struck(history.since(beginUs), trouble.get());
-                history.add(seen);
-                Torture.report(seen, round.history().all(Sent.class).count(), out);
+                if (seen.span().endUs() - beginUs > SHORTEST_FAULT_US) {
+                    history.add(seen);
+                    Torture.report(seen, round.history().all(Sent.class).count(), out);
+                }
             }
         }
     }

@@ -8,14 +8,18 @@ import io.tallyhouse.bench.torture.history.Event.Answered;
 import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Got;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.Inserted;
 import io.tallyhouse.bench.torture.history.Event.Kept;
 import io.tallyhouse.bench.torture.history.Event.NameSeen;
 import io.tallyhouse.bench.torture.history.Event.Named;
 import io.tallyhouse.bench.torture.history.Event.Probed;
 import io.tallyhouse.bench.torture.history.Event.Put;
+import io.tallyhouse.bench.torture.history.Event.Revoked;
 import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Selected;
 import io.tallyhouse.bench.torture.history.Event.Trespass;
 import io.tallyhouse.bench.torture.history.Event.Unexpected;
+import io.tallyhouse.bench.torture.history.Event.Used;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.bench.torture.history.Span;
 import java.util.ArrayList;
@@ -39,6 +43,8 @@ public final class Checker {
     public static List<Violation> violations(History history) {
         Checker checker = new Checker(history);
         checker.checkTables();
+        checker.checkInserts();
+        checker.checkRevocations();
         checker.checkNames();
         checker.checkObjects();
         checker.checkExpiry();
@@ -54,13 +60,18 @@ public final class Checker {
                 all.stream().collect(groupingBy(commit -> commit.sent().table()));
         Map<String, List<HeadSeen>> heads = by(HeadSeen.class, HeadSeen::table);
         Map<String, List<RowsSeen>> reads = by(RowsSeen.class, RowsSeen::table);
+        Map<String, List<Selected>> queries = by(Selected.class, Selected::table);
         Stream.of(commits.keySet(), heads.keySet(), reads.keySet())
                 .flatMap(Set::stream)
                 .distinct()
                 .forEach(table -> {
                     List<Outcome> own = commits.getOrDefault(table, List.of());
-                    new OrderCheck(own, heads.getOrDefault(table, List.of()), found::add).run();
-                    reads.getOrDefault(table, List.of()).forEach(new ContentCheck(own, found::add)::check);
+                    HighWater known = new OrderCheck(own, heads.getOrDefault(table, List.of()), found::add).run();
+                    ContentCheck contents = new ContentCheck(own, found::add);
+                    reads.getOrDefault(table, List.of()).forEach(contents::check);
+                    queries.getOrDefault(table, List.of())
+                            .forEach(query -> contents.check(
+                                    query, known.before(query.span().beginUs())));
                 });
     }
 
@@ -81,6 +92,21 @@ public final class Checker {
                 }
             }
         });
+    }
+
+    private void checkInserts() {
+        Map<String, List<Selected>> queries = by(Selected.class, Selected::table);
+        by(Inserted.class, Inserted::table)
+                .forEach((table, inserts) ->
+                        queries.getOrDefault(table, List.of()).forEach(new InsertCheck(inserts, found::add)::check));
+    }
+
+    private void checkRevocations() {
+        Map<String, List<Used>> uses = by(Used.class, Used::credential);
+        history.all(Revoked.class)
+                .forEach(revoked -> new RevocationCheck(
+                                revoked, uses.getOrDefault(revoked.credential(), List.of()), found::add)
+                        .run());
     }
 
     private void checkNames() {
@@ -129,6 +155,10 @@ public final class Checker {
         history.all(Kept.class)
                 .filter(read -> !read.failure().isEmpty() && read.span().endUs() < read.untilUs())
                 .forEach(read -> found.add(Promise.PINNED.brokenBy("%s", read)));
+        history.all(Selected.class)
+                .filter(read -> read.count() != read.rows().count())
+                .forEach(read -> found.add(
+                        Promise.WHOLE.brokenBy("a query of %s at %s has rows twice", read.table(), read.span())));
         history.all(Trespass.class)
                 .filter(trespass -> trespass.status() / 100 == 2)
                 .forEach(trespass -> found.add(Promise.TENANTS.brokenBy("%s", trespass)));

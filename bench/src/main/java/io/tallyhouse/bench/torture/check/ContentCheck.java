@@ -3,9 +3,11 @@ package io.tallyhouse.bench.torture.check;
 import static java.util.Comparator.comparingLong;
 
 import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Selected;
 import io.tallyhouse.bench.torture.history.Event.Sent;
 import io.tallyhouse.bench.torture.history.Event.Terms;
 import io.tallyhouse.bench.torture.history.Rows;
+import io.tallyhouse.bench.torture.history.Span;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,11 +72,27 @@ final class ContentCheck {
         if (!refused.isEmpty()) {
             report.accept(Promise.REFUSED.brokenBy("%s has the rows %s", where, refused));
         }
-        // A restore whose outcome is unknown may have changed any row.
-        if (doubtful.stream()
-                .noneMatch(sent -> sent.terms() == Terms.RESTORE && !read.span().isBefore(sent.span()))) {
+        if (!mayFollowUnknownRestore(read.span())) {
             compare(read, where);
         }
+    }
+
+    /** A query must show one snapshot, no older than this one. */
+    void check(Selected read, long leastSnapshotId) {
+        Rows certain = read.rows().minus(doubtfulRows);
+        if (!mayFollowUnknownRestore(read.span())
+                && Stream.concat(
+                                Stream.of(at(leastSnapshotId)),
+                                replay.tailMap(leastSnapshotId, false).values().stream())
+                        .noneMatch(rows -> rows.minus(doubtfulRows).equals(certain))) {
+            report.accept(Promise.FRESH.brokenBy(
+                    "a query of %s at %s shows no snapshot from %d on", read.table(), read.span(), leastSnapshotId));
+        }
+    }
+
+    /** Such a restore may have changed any row. */
+    private boolean mayFollowUnknownRestore(Span read) {
+        return doubtful.stream().anyMatch(sent -> sent.terms() == Terms.RESTORE && !read.isBefore(sent.span()));
     }
 
     private void compare(RowsSeen read, String where) {

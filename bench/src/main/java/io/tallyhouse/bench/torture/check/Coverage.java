@@ -2,18 +2,24 @@ package io.tallyhouse.bench.torture.check;
 
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.Inserted;
 import io.tallyhouse.bench.torture.history.Event.NameSeen;
 import io.tallyhouse.bench.torture.history.Event.Named;
 import io.tallyhouse.bench.torture.history.Event.Probed;
 import io.tallyhouse.bench.torture.history.Event.Put;
+import io.tallyhouse.bench.torture.history.Event.Revoked;
 import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Selected;
 import io.tallyhouse.bench.torture.history.Event.Sent;
 import io.tallyhouse.bench.torture.history.Event.Struck;
 import io.tallyhouse.bench.torture.history.Event.Terms;
 import io.tallyhouse.bench.torture.history.Event.Trespass;
+import io.tallyhouse.bench.torture.history.Event.Used;
 import io.tallyhouse.bench.torture.history.History;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Counts what a run got done once faults had begun, since a record of nothing breaks no promise. */
@@ -65,6 +71,17 @@ public final class Coverage {
                         faulty.all(RowsSeen.class),
                         read -> read.client().equals("iceberg"),
                         1),
+                count("queries answered", faulty.all(Selected.class), _ -> true, leastIf(history, Inserted.class, 5)),
+                count(
+                        "inserts finished",
+                        faulty.all(Inserted.class),
+                        insert -> insert.status() == 200,
+                        leastIf(history, Inserted.class, 5)),
+                count(
+                        "uses a minute after revocation",
+                        lateUses(history),
+                        _ -> true,
+                        leastIf(history, Revoked.class, 5)),
                 count("snapshots found expired", faulty.all(Probed.class), probe -> probe.status() == 410, 10),
                 count("changes of a name", faulty.all(Named.class), _ -> true, 4),
                 count("names looked up", faulty.all(NameSeen.class), _ -> true, 50),
@@ -78,6 +95,18 @@ public final class Coverage {
                 .map(count ->
                         Promise.EXERCISED.brokenBy("%s: %d of %d", count.what().strip(), count.done(), count.least()))
                 .toList();
+    }
+
+    /** For a load that not every run has. */
+    private static long leastIf(History history, Class<? extends Event> sign, long least) {
+        return history.all(sign).findAny().isPresent() ? least : 0;
+    }
+
+    private static Stream<Used> lateUses(History history) {
+        Map<String, List<Used>> uses = history.all(Used.class).collect(Collectors.groupingBy(Used::credential));
+        return history.all(Revoked.class)
+                .flatMap(revoked -> uses.getOrDefault(revoked.credential(), List.of()).stream()
+                        .filter(use -> use.status() != Event.SILENCE && RevocationCheck.isLate(use, revoked)));
     }
 
     private static <T> Count count(String what, Stream<T> items, Predicate<T> counts, long least) {

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 
 /** One table's snapshot ids, against real time and against the terms of its commits. */
 record OrderCheck(List<Outcome> commits, List<HeadSeen> heads, Consumer<Violation> report) {
-    void run() {
+    /** Returns the highest id that was known at each time. */
+    HighWater run() {
         List<Outcome> landed = commits.stream()
                 .filter(Outcome::landed)
                 .sorted(comparingLong(Outcome::snapshotId))
@@ -38,6 +39,7 @@ record OrderCheck(List<Outcome> commits, List<HeadSeen> heads, Consumer<Violatio
             previous = commit;
         }
         checkConflicts(landed);
+        return known;
     }
 
     private void checkConflicts(List<Outcome> landed) {

@@ -37,6 +37,7 @@ final class Caller {
     private final History history;
     private final Tenant tenant;
     private final SplittableRandom random;
+    private Supplier<String> token;
     private int node;
     private int silences;
 
@@ -46,6 +47,7 @@ final class Caller {
         this.history = history;
         this.tenant = tenant;
         this.random = random;
+        this.token = tenant::token;
     }
 
     History history() {
@@ -65,6 +67,13 @@ final class Caller {
         return new Caller(http, nodes, history, tenant, random.split());
     }
 
+    /** As the holder of another of the tenant's credentials. Its forks are the tenant's own again. */
+    Caller withToken(String other) {
+        Caller holder = fork();
+        holder.token = () -> other;
+        return holder;
+    }
+
     List<Caller> oneForEachNode() {
         return nodes.stream()
                 .map(only -> new Caller(http, List.of(only), history, tenant, random.split()))
@@ -78,7 +87,7 @@ final class Caller {
     Reply send(String method, String path, @Nullable Object body, @Nullable UUID key) {
         HttpRequest.Builder request = HttpRequest.newBuilder(nextNode().url().resolve(path))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body == null ? new byte[0] : Json.write(body)))
-                .header("Authorization", "Bearer " + tenant.token())
+                .header("Authorization", "Bearer " + token.get())
                 .header("Content-Type", "application/json");
         if (key != null) {
             request.header("Idempotency-Key", key.toString());

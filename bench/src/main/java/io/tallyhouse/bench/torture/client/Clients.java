@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -27,11 +30,15 @@ public final class Clients implements AutoCloseable {
     public static final Duration HOLD = Duration.ofSeconds(60);
 
     static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
+    private static final String BUSY = "busy";
+    private static final String SHARED = "shared";
+    private static final String EVENTS = "events";
+    private static final String INSERTS = "inserts";
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
-    private record Customer(Caller caller, List<Subject> tables) {
-        Subject busy() {
-            return tables.getFirst();
+    private record Customer(Caller caller, Map<String, Subject> tables) {
+        Subject table(String name) {
+            return Objects.requireNonNull(tables.get(name));
         }
     }
 
@@ -69,20 +76,16 @@ public final class Clients implements AutoCloseable {
                 owner.createNamespace(Subject.NAMESPACE);
                 Tenant tenant = house.tenant(credentials);
                 Caller caller = new Caller(http, nodes, history, tenant, random.split());
-                List<String> tables =
-                        loads.contains(Load.INGEST) ? List.of("busy", "shared", "events") : List.of("busy", "shared");
-                customers.add(new Customer(
-                        caller,
-                        tables.stream()
-                                .map(table -> create(owner, tenant, table))
-                                .toList()));
+                Map<String, Subject> tables = new LinkedHashMap<>();
+                tableNames().forEach(table -> tables.put(table, create(owner, tenant, table)));
+                customers.add(new Customer(caller, tables));
             }
         }
         for (int index = 0; index < customers.size(); index++) {
             Customer customer = customers.get(index);
             Customer neighbour = customers.get((index + 1) % customers.size());
-            startBusy(customer.caller(), customer.busy());
-            startShared(customer.caller(), customer.tables().get(1));
+            startBusy(customer.caller(), customer.table(BUSY));
+            startShared(customer.caller(), customer.table(SHARED));
             repeat(customer.caller(), 500, caller -> new Lifecycle(caller)::live);
             customer.caller()
                     .oneForEachNode()
@@ -91,12 +94,9 @@ public final class Clients implements AutoCloseable {
                     customer.caller(),
                     1_000,
                     caller -> new Trespasser(
-                            caller, customer.busy(), neighbour.caller().fork(), neighbour.busy())::run);
+                            caller, customer.table(BUSY), neighbour.caller().fork(), neighbour.table(BUSY))::run);
         }
-        if (loads.contains(Load.INGEST)) {
-            customers.forEach(customer -> startPosts(
-                    customer.caller(), customer.busy(), customer.tables().getLast()));
-        }
+        loads.forEach(load -> customers.forEach(customer -> startMore(load, customer)));
     }
 
     public void start() {
@@ -107,8 +107,8 @@ public final class Clients implements AutoCloseable {
     public void retire() {
         running = false;
         threads.close();
-        customers.forEach(
-                customer -> customer.tables().forEach(table -> table.contents().clear()));
+        customers.forEach(customer ->
+                customer.tables().values().forEach(table -> table.contents().clear()));
     }
 
     /** Lets each client finish its job, and then reads every file of every table through every node. */
@@ -116,9 +116,15 @@ public final class Clients implements AutoCloseable {
         running = false;
         threads.close();
         for (Customer customer : customers) {
-            for (Subject table : customer.tables()) {
-                customer.caller().oneForEachNode().forEach(caller -> new Watcher(caller, table).readEverything());
-            }
+            customer.tables().forEach((name, table) -> {
+                for (Caller caller : customer.caller().oneForEachNode()) {
+                    if (name.equals(INSERTS)) {
+                        new Analyst(caller, table).select();
+                    } else {
+                        new Watcher(caller, table).readEverything();
+                    }
+                }
+            });
         }
     }
 
@@ -131,6 +137,17 @@ public final class Clients implements AutoCloseable {
         for (Engine engine : engines) {
             engine.close();
         }
+    }
+
+    private List<String> tableNames() {
+        List<String> names = new ArrayList<>(List.of(BUSY, SHARED));
+        if (loads.contains(Load.INGEST)) {
+            names.add(EVENTS);
+        }
+        if (loads.contains(Load.SQL)) {
+            names.add(INSERTS);
+        }
+        return names;
     }
 
     private static Subject create(Tenant owner, Tenant tenant, String name) {
@@ -173,6 +190,20 @@ public final class Clients implements AutoCloseable {
                 List<Runnable> jobs = List.of(engine::scan, engine::append, engine::append, engine::append);
                 return () -> jobs.get(caller.random().nextInt(jobs.size())).run();
             });
+        }
+    }
+
+    private void startMore(Load load, Customer customer) {
+        Caller parent = customer.caller();
+        Subject busy = customer.table(BUSY);
+        switch (load) {
+            case INGEST -> startPosts(parent, busy, customer.table(EVENTS));
+            case SQL -> {
+                repeat(parent, 6_000, caller -> new Analyst(caller, busy)::select);
+                repeat(parent, 4_000, caller -> new Analyst(caller, customer.table(INSERTS))::select);
+                repeat(parent, 2_000, caller -> new Analyst(caller, customer.table(INSERTS))::insert);
+            }
+            case REVOCATION -> repeat(parent, 6_000, caller -> new Revoker(caller, house, busy)::run);
         }
     }
 

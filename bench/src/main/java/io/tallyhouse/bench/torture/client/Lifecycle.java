@@ -108,11 +108,7 @@ final class Lifecycle {
     }
 
     private Span mustSucceed(Request request) {
-        Reply reply = request.settle(caller);
-        if (!reply.isSuccess()) {
-            throw new IllegalStateException(request + " got " + reply);
-        }
-        return reply.span();
+        return request.settle(caller).orThrow(request.toString()).span();
     }
 
     private void named(Span span, String name, String table) {

@@ -2,5 +2,7 @@ package io.tallyhouse.bench.torture.client;
 
 /** Clients that a run has only if asked, so that an old seed keeps its workload. */
 public enum Load {
-    INGEST
+    INGEST,
+    SQL,
+    REVOCATION
 }

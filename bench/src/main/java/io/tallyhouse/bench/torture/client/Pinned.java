@@ -28,10 +28,7 @@ record Pinned(Keeper keeper, String route) implements AutoCloseable {
     }
 
     static Pinned head(Caller caller, Subject table) {
-        Reply reply = request(caller, table, Map.of());
-        if (!reply.isSuccess()) {
-            throw new IllegalStateException("a pin of the head of " + table.id() + " got " + reply);
-        }
+        Reply reply = request(caller, table, Map.of()).orThrow("a pin of the head of " + table.id());
         caller.history().add(new HeadSeen(reply.span(), reply.node(), table.id(), reply.snapshotId()));
         return of(caller, table, reply);
     }

@@ -17,6 +17,13 @@ record Reply(Span span, String node, int status, ByteString body) {
         return status / 100 == 2;
     }
 
+    Reply orThrow(String request) {
+        if (!isSuccess()) {
+            throw new IllegalStateException(request + " got " + this);
+        }
+        return this;
+    }
+
     JsonNode json() {
         return Json.read(body.toByteArray());
     }

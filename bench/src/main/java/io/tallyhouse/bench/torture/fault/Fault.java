@@ -35,15 +35,22 @@ public enum Fault {
     /** Each of one node's syncs takes up to three seconds. */
     SLOW_DISK,
     FULL_DISK,
-    FULL_DISK_ALL;
+    FULL_DISK_ALL,
+    ADD_SHARD,
+    /** A node is added, another is drained and resumed, and the first is removed. */
+    DRAIN,
+    /** A node is added and dies for good, and its replacement is added and removed. */
+    REPLACE;
 
     /** A run that names no faults has these, so that an old seed draws what it always did. */
     public static List<Fault> basic() {
         return List.copyOf(EnumSet.range(KILL, OLD_DISK_BESIDE_LAGGARD));
     }
 
-    boolean losesData() {
-        return EnumSet.range(EMPTY_DISK, OLD_DISK_BESIDE_LAGGARD).contains(this);
+    /** It strikes only when everything has three copies. */
+    boolean needsWholeCluster() {
+        return EnumSet.range(EMPTY_DISK, OLD_DISK_BESIDE_LAGGARD).contains(this)
+                || EnumSet.range(FULL_DISK, REPLACE).contains(this);
     }
 
     boolean needsImpairments() {

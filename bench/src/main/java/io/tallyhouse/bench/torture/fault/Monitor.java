@@ -54,9 +54,7 @@ public final class Monitor implements AutoCloseable {
         for (URI node : nodes) {
             try {
                 get(node, "/health");
-                if (!Json.MAPPER
-                        .readValue(get(node, "/admin/v1/cluster"), ClusterStatus.class)
-                        .allHealthy()) {
+                if (!status(node).allHealthy()) {
                     return Optional.of(node + " finds shards that are not healthy");
                 }
             } catch (IOException down) {
@@ -84,6 +82,9 @@ public final class Monitor implements AutoCloseable {
         for (URI node : nodes) {
             try {
                 get(node, "/health");
+                if (!status(node).settled()) {
+                    return Optional.of(node + " finds the cluster unsettled");
+                }
                 String metrics = get(node, "/metrics");
                 double oldestSeconds = Math.max(
                         highest(metrics, "store_repair_backlog_age"), highest(metrics, "store_copies_wanted_age"));
@@ -95,6 +96,10 @@ public final class Monitor implements AutoCloseable {
             }
         }
         return Optional.empty();
+    }
+
+    private ClusterStatus status(URI node) throws IOException, InterruptedException {
+        return Json.MAPPER.readValue(get(node, "/admin/v1/cluster"), ClusterStatus.class);
     }
 
     private static double highest(String metrics, String name) {

@@ -36,6 +36,7 @@ public final class Nemesis implements AutoCloseable {
     private final Machine damageable;
 
     private final Operator operator;
+    private final Reshaper reshaper;
     private Random random;
 
     public Nemesis(LocalCluster cluster, Network network, History history, List<Fault> kinds, long seed) {
@@ -48,6 +49,7 @@ public final class Nemesis implements AutoCloseable {
         this.random = new Random(seeds.nextLong());
         this.damageable = machines.get(random.nextInt(machines.size()));
         this.operator = new Operator(machines, damageable, new Monitor(cluster.adminToken()), history);
+        this.reshaper = new Reshaper(cluster, machines);
     }
 
     /** Restarts the nodes so that they reach each other through the network's relays. */
@@ -81,7 +83,7 @@ public final class Nemesis implements AutoCloseable {
         Machine victim = fault == Fault.DAMAGED_FILES ? damageable : machines.get(random.nextInt(machines.size()));
         pause(500, 3_000);
         operator.reviveTheDead();
-        if (fault.losesData()) {
+        if (fault.needsWholeCluster()) {
             operator.awaitRedundancy();
         }
         long beginUs = history.nowUs();
@@ -99,6 +101,7 @@ public final class Nemesis implements AutoCloseable {
     @Override
     public void close() {
         operator.close();
+        reshaper.close();
     }
 
     private void inflict(Fault fault, Machine victim) throws IOException, InterruptedException {
@@ -134,6 +137,9 @@ public final class Nemesis implements AutoCloseable {
             case SLOW_DISK -> impaired(victim).delaySyncs(draw(SYNC_DELAYS));
             case FULL_DISK -> fillDisks(List.of(victim));
             case FULL_DISK_ALL -> fillDisks(machines);
+            case ADD_SHARD -> reshaper.addShard(random);
+            case DRAIN -> reshaper.drain(victim, random);
+            case REPLACE -> reshaper.replace(random);
         }
         pause(2_000, 9_000);
         if (fault == Fault.PAUSE) {
@@ -171,7 +177,6 @@ public final class Nemesis implements AutoCloseable {
 
     /** It lasts longer than other faults, so that logs outgrow the files that they have. */
     private void fillDisks(List<Machine> victims) throws IOException, InterruptedException {
-        operator.awaitRedundancy();
         long beginUs = history.nowUs();
         for (Machine victim : victims) {
             impaired(victim).fillDisk(random.nextInt(MOST_FREE_BYTES));

@@ -68,6 +68,17 @@ public sealed interface Event {
     /** One tenant asked for what is another's. */
     record Trespass(Span span, String node, String request, int status) implements Event {}
 
+    /** All the rows that a query found, in a snapshot that it does not name. The count includes any repeats. */
+    record Selected(Span span, String table, Rows rows, int count) implements Event {}
+
+    /** A statement, from its submission to its end. */
+    record Inserted(Span span, String table, Rows rows, int status) implements Event {}
+
+    record Revoked(Span span, String credential) implements Event {}
+
+    /** A request with a credential's token, or with the storage keys that it was given. */
+    record Used(Span span, String node, String credential, int status) implements Event {}
+
     record Struck(Span span, String fault) implements Event {}
 
     /** Some or all disks of a cluster that had been whole were full for all this time. */

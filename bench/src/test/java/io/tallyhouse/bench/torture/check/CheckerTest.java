@@ -7,16 +7,20 @@ import io.tallyhouse.bench.torture.history.Event.Answered;
 import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Got;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.Inserted;
 import io.tallyhouse.bench.torture.history.Event.Kept;
 import io.tallyhouse.bench.torture.history.Event.NameSeen;
 import io.tallyhouse.bench.torture.history.Event.Named;
 import io.tallyhouse.bench.torture.history.Event.Probed;
 import io.tallyhouse.bench.torture.history.Event.Put;
+import io.tallyhouse.bench.torture.history.Event.Revoked;
 import io.tallyhouse.bench.torture.history.Event.RowsSeen;
+import io.tallyhouse.bench.torture.history.Event.Selected;
 import io.tallyhouse.bench.torture.history.Event.Sent;
 import io.tallyhouse.bench.torture.history.Event.Struck;
 import io.tallyhouse.bench.torture.history.Event.Terms;
 import io.tallyhouse.bench.torture.history.Event.Trespass;
+import io.tallyhouse.bench.torture.history.Event.Used;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.bench.torture.history.Rows;
 import io.tallyhouse.bench.torture.history.Span;
@@ -142,6 +146,57 @@ class CheckerTest {
         commit(11, "other", Terms.POST, 0, "", "");
         answer(12, "other", 200, 4);
         breaks(Promise.INCREASING);
+    }
+
+    @Test
+    void aQueryShowsAnOldSnapshot() {
+        select(4, TABLE, "0-1");
+        select(9, TABLE, "1-2,5-6");
+        breaks();
+
+        select(5, TABLE, "0-1");
+        breaks(Promise.FRESH);
+    }
+
+    @Test
+    void aQueryMixesTwoSnapshots() {
+        select(4, TABLE, "0-2");
+        breaks(Promise.FRESH);
+    }
+
+    @Test
+    void anInsertIsLostOrHalfThereOrThereThoughItFailedOrTwice() {
+        history.add(new Inserted(at(1), "sql", Rows.parse("0-1"), 200));
+        history.add(new Inserted(at(1), "sql", Rows.parse("2-3"), 500));
+        history.add(new Inserted(at(1), "sql", Rows.parse("4-5"), 429));
+        select(1, "sql", "");
+        select(2, "sql", "0-3");
+        breaks();
+
+        select(2, "sql", "");
+        breaks(Promise.DURABLE);
+        select(2, "sql", "0-1,4-5");
+        breaks(Promise.DURABLE, Promise.REFUSED);
+        select(2, "sql", "0-2");
+        history.add(new Selected(at(2), "sql", Rows.parse("0-1"), 4));
+        assertThat(Checker.violations(history))
+                .filteredOn(found -> found.promise() == Promise.WHOLE)
+                .hasSize(2);
+    }
+
+    @Test
+    void aCredentialFailsEarlyOrWorksLate() {
+        int minuteLater = 6_000_010;
+        history.add(new Revoked(at(5), "key"));
+        history.add(new Used(at(6), "node1", "key", 200));
+        history.add(new Used(at(minuteLater), "node1", "key", 401));
+        breaks();
+
+        history.add(new Used(at(4), "node1", "key", 401));
+        history.add(new Used(at(minuteLater), "node1", "key", 404));
+        assertThat(Checker.violations(history))
+                .extracting(Violation::promise)
+                .containsExactly(Promise.REVOKED, Promise.REVOKED);
     }
 
     @Test
@@ -338,6 +393,11 @@ class CheckerTest {
                 snapshotId,
                 Rows.parse(rows),
                 Rows.parse(rows).count()));
+    }
+
+    private void select(int step, String table, String rows) {
+        history.add(
+                new Selected(at(step), table, Rows.parse(rows), Rows.parse(rows).count()));
     }
 
     private void lookUp(int step, String table) {
