@@ -17,7 +17,7 @@ again and reads the new list. It parses the whole history three times, and waits
 | Its pools are sized for the writers | By default it has 2 database connections. |
 | No gzip, metrics reports or INFO logs | Each costs only the peer. |
 | Its libraries have Maven's `provided` scope, and run in child processes | Nodes inherit the benchmark's class path. |
-| One tenant's limits are raised | A load costs 1 for each 4 KiB, so the default of 20,000 a second allows about 64 commits a second at 1,000 snapshots. The peer's files would come near the limit on bytes. |
+| Only the limit on bytes is raised | The peer's files would come near it. The limit on reads was raised too until `4cf43e7`, when a load became cheap enough. |
 
 One difference favours us, and stays: our replies are smaller (630 against 787 KB at 1,000 snapshots, 9 against 29 KB at 10).
 Our paths are shorter, and our `metadata-log` goes back only as far as the retained snapshots.
@@ -74,10 +74,36 @@ takes them from the commit, and the commit's own log entry records the list. The
 
 ## Where it stands
 
-**The aim is not shown to be met.** Before these changes we had 0.55 times the peer's rate at 10 snapshots, with a higher p99,
-and 1.55 times at 1,000, with a lower one. They have not been timed on a quiet machine, so their gain is unknown.
+**The aim is met at 1,000 snapshots, and missed at 10.** Each row is one run on the idle machine. The first had 25 s of warm-up and 8 s
+timed, and 1.2 cores stolen. The second had 22 s and 10 s, and 0.02. Little changed in an engine's commit between them, so take
+their difference for the host's noise.
 
-Runs on the overloaded machine (load average 80 to 160) show only that it works. None missed a commit or failed its check.
+| run | snapshots | Tallyhouse: commits/s, p50 / p99 ms | reference | ratio | servers' CPU ms, ours / theirs |
+|---|---|---|---|---|---|
+| `6e0ae50` | 10 | 363, 157 / 242 | 579, 93 / 491 | 0.63 | 35 / 22 |
+| | 1,000 | 434, 134 / 182 | 186, 312 / 796 | 2.33 | 30 / 96 |
+| `4cf43e7` | 10 | 633, 92 / 123 | 673, 81 / 124 | 0.94 | 24 / 19 |
+| | 10, again | 725, 79 / 105 | 671, 82 / 149 | 1.08 | 22 / 18 |
+| | 1,000 | 490, 116 / 164 | 208, 271 / 904 | 2.36 | 26 / 90 |
+
+The first round pays for compiling the nodes and the client, and the peer then uses both. Repeating the round shows how much.
+
+A CPU profile of one node at 10 snapshots, on a busy machine, has no hot spot left. Shares overlap, and deep stacks were cut.
+
+| | share |
+|---|---|
+| The store's writer thread, mostly RocksDB and syncs | 11% |
+| Waking and parking threads | 7% |
+| Rendering the manifest and list | 5.6% |
+| Reading the engine's manifest and list | 5.3% |
+| The JIT compiler | 5.3% |
+
+Twice the rate at 10 snapshots is 1,340 commits a second, or 24 ms of the 32 cores for each, of which the client takes 7. We use 22
+where 17 would be left with every core busy, and a writer's loop would have to fall from 88 ms to 48, with three puts in a row in
+it. Removing all our Avro work would save about a tenth of our CPU. Serving the engine's own files would save two puts of five; we
+did not build it, since it gives up the one way of making a list and would still fall short by that arithmetic.
+
+Earlier runs on an overloaded machine (load average 80 to 160) show only that it works. None missed a commit or failed its check.
 
 | | writers | snapshots | Tallyhouse: commits/s, p50 / p99 ms | reference |
 |---|---|---|---|---|
@@ -86,10 +112,6 @@ Runs on the overloaded machine (load average 80 to 160) show only that it works.
 | before | 12 | 1,000 | 68, 166 / 260 | |
 | after | 24 | 10 | 66, 339 / 516 | |
 | after | 8 | 1,000 | 32, 230 / 343 | 33, 198 / 1,296 |
-
-Twice the rate at 10 snapshots is probably out of reach. Of the peer's 38 ms of CPU a commit, 11 are the client's, and its raw
-requests cost only 9. Most of the other 18 should be the client's own puts, reads and loads, which we must serve too. So even a
-catalog that cost nothing would save about half. At 1,000 the peer's own cost is most of the total, and twice is within reach.
 
 ## What we got wrong
 

@@ -63,7 +63,8 @@ is one run, and the tails are mostly that load.
 | The first loop, on 20,000 files | 30 / 115 ms |
 
 Every eighth load took about 80 ms instead of 45: a merge read its manifests one after another, two round trips each.
-Fetching them at once removed that pattern. The aim of 100 ms is met at the median, and is still to be shown at p99 on a quiet machine.
+Fetching them at once removed that pattern. On an idle machine, 500 loads then took 25 ms at the median, 70 at p99 and 185 at most,
+against an aim of 100. The first rendering took 50 s there.
 
 ## What we got wrong
 

@@ -53,3 +53,4 @@ seeder keeps 1,024 changes in flight for this reason.
 are fetched and parsed in turn. The client spends its time in Jackson and Iceberg's file parser. Of the
 server's 870 samples for the listing, 390 write JSON and 230 test each file against the filter, although its partition had already
 decided. Within those, 150 build an Avro schema, which Iceberg's `PartitionData` does anew for each file.
+[Listing files](file-listing.md) has what we did about it.
