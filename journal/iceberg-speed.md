@@ -88,7 +88,7 @@ their difference for the host's noise.
 
 The first round pays for compiling the nodes and the client, and the peer then uses both. Repeating the round shows how much.
 
-A CPU profile of one node at 10 snapshots, on a busy machine, has no hot spot left. Shares overlap, and deep stacks were cut.
+A CPU profile taken on the nodes at 10 snapshots, on a busy machine, has no hot spot left. Shares overlap, and deep stacks were cut.
 
 | | share |
 |---|---|
