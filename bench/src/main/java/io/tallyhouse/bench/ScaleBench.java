@@ -13,12 +13,17 @@ import io.tallyhouse.bench.scale.Census;
 import io.tallyhouse.bench.scale.Growth;
 import io.tallyhouse.bench.scale.IdleTables;
 import io.tallyhouse.bench.scale.LargestTable;
+import io.tallyhouse.bench.scale.PageCache;
+import io.tallyhouse.bench.scale.Reads;
+import io.tallyhouse.bench.scale.Restart;
 import io.tallyhouse.bench.scale.ScaleResults;
 import io.tallyhouse.bench.scale.Size;
 import io.tallyhouse.bench.scale.Stage;
+import io.tallyhouse.bench.steady.Everyday;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +45,7 @@ import picocli.CommandLine.Option;
             "  tallyhouse bench scale --steps 4 --largest-table"
         })
 final class ScaleBench extends Benchmark {
+    private static final int EVERYDAY_SECONDS = 90;
     private static final Writers.Style STYLE = new Writers.Style(false, false);
 
     @Option(names = "--factor", paramLabel = "X", description = "Grow to this many times full size (default: 1).")
@@ -55,6 +61,9 @@ final class ScaleBench extends Benchmark {
             names = "--largest-table",
             description = "Afterwards, time one table of X times 10 million files and 1 million snapshots.")
     boolean largestTable;
+
+    @Option(names = "--everyday", description = "Afterwards, time the everyday load of `bench steady` for 90 s.")
+    boolean everyday;
 
     @Option(
             names = "--rehearsals",
@@ -101,18 +110,17 @@ final class ScaleBench extends Benchmark {
     private ScaleResults measure(Target target, CatalogPeer peer, Workload workload)
             throws IOException, InterruptedException {
         TimedRun run = TimedRun.prepare(target, workload, Map.of(), STYLE);
+        Growth growth = new Growth(target, peer, Size.times(factor).tenants());
+        Reads reads = Reads.prepare(growth, run.fleet());
         for (int rehearsal = 0; rehearsal < rehearsals; rehearsal++) {
-            WriterReport.line(
-                    target.progress(),
-                    "Rehearsed",
-                    run.measure(RunClock.startingSoon(workload)).commit());
+            RunClock clock = RunClock.startingSoon(workload);
+            var _ = reads.beside(workload, clock);
+            WriterReport.line(target.progress(), "Rehearsed", run.measure(clock).commit());
             run = again(run);
         }
-        Growth growth = new Growth(target, peer, Size.times(factor).tenants());
         Census census = Census.settled(target, growth.size(), workload.tables());
         List<Stage> stages = new ArrayList<>();
-        stages.add(Stage.of(0, growth.size(), census, run, run.measure(RunClock.startingSoon(workload))));
-
+        stages.add(Stage.measure(0, growth.size(), census, run, reads, RunClock.startingSoon(workload)));
         long bytesBefore =
                 Census.settled(target, growth.size(), workload.tables()).bytesPerCopy();
         IdleTables idle = IdleTables.seed(target, growth, workload, Size.times(factor / steps));
@@ -127,20 +135,33 @@ final class ScaleBench extends Benchmark {
 
             run = again(run);
             census = Census.settled(target, growth.size(), workload.tables());
+            PageCache.evictRows(target.ownCluster());
             RunClock clock = RunClock.startingSoon(workload);
             if (step == steps) {
                 idleCommits = idle.commitBeside(workload, clock);
             }
-            WriterReport writers = run.measure(clock);
-            stages.add(Stage.of(reached, growth.size(), census, run, writers));
+            stages.add(Stage.measure(reached, growth.size(), census, run, reads, clock));
             bytesBefore =
                     Census.settled(target, growth.size(), workload.tables()).bytesPerCopy();
         }
+        IdleTables.Result idleResult = idle.result(idleCommits);
+        Everyday.Result everydayResult = everyday ? measureEveryday(target) : null;
+        LargestTable largest = largestTable ? LargestTable.measure(target, growth, workload, factor) : null;
         return ScaleResults.of(
                 ScaleResults.Seeding.of(growth, bytesOfTables),
                 stages,
-                idle.result(idleCommits),
-                largestTable ? LargestTable.measure(target, growth, workload, factor) : null);
+                idleResult,
+                Restart.measure(target),
+                everydayResult,
+                largest);
+    }
+
+    private static Everyday.Result measureEveryday(Target target) throws InterruptedException {
+        SteadyBench steady = new SteadyBench();
+        steady.load = new LoadOptions();
+        steady.load.seconds = EVERYDAY_SECONDS;
+        return Everyday.start(target, steady.workload(), Duration.ofSeconds(steady.retentionSeconds))
+                .measure();
     }
 
     private static TimedRun again(TimedRun run) {

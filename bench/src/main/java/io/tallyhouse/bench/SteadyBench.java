@@ -2,22 +2,15 @@ package io.tallyhouse.bench;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.Preconditions;
-import io.tallyhouse.bench.load.Background;
-import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
-import io.tallyhouse.bench.load.TimedRun;
-import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
-import io.tallyhouse.bench.load.Writers;
-import io.tallyhouse.bench.steady.Janitor;
+import io.tallyhouse.bench.steady.Everyday;
 import io.tallyhouse.bench.steady.Levels;
-import io.tallyhouse.bench.steady.Readers;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.TableProperties;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,32 +41,27 @@ final class SteadyBench extends Benchmark {
     int retentionSeconds = 30;
 
     record SteadyReport(
-            @JsonUnwrapped WriterReport writers,
-            Verdict check,
-            Map<String, Background.Tally> background,
+            @JsonUnwrapped Everyday.Result everyday,
             Map<String, Levels.Trend> trends,
             long mostFilesInAPartition,
             List<Levels.Sample> samples)
             implements Report {
         @Override
         public boolean passed() {
-            return check.passed()
-                    && background.values().stream().allMatch(tally -> tally.failed() == 0)
+            return everyday.passed()
                     && trends.values().stream().allMatch(Levels.Trend::level)
                     && mostFilesInAPartition < MAX_FILES_IN_A_PARTITION;
         }
 
         @Override
         public void print(PrintWriter out) {
-            writers.print(out);
-            background.forEach((name, tally) -> WriterReport.line(out, name, tally));
+            everyday.print(out);
             trends.forEach((name, trend) -> WriterReport.line(out, name, trend));
             WriterReport.line(
                     out,
                     "partition",
                     "at most %d live files in the busiest table; the limit is %d"
                             .formatted(mostFilesInAPartition, MAX_FILES_IN_A_PARTITION));
-            WriterReport.line(out, "check", check);
         }
     }
 
@@ -126,37 +114,17 @@ final class SteadyBench extends Benchmark {
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        Duration retention = Duration.ofSeconds(retentionSeconds);
-        TimedRun run = TimedRun.prepare(
-                target,
-                workload,
-                Map.of(TableProperties.MAX_SNAPSHOT_AGE_MS, Long.toString(retention.toMillis())),
-                new Writers.Style(true, false));
-        RunClock clock = RunClock.startingSoon(workload);
-        Background background = new Background();
-        Readers readers = new Readers(run.fleet(), background, retention);
-        Janitor janitor = new Janitor(run.fleet(), clock, Duration.ofSeconds(workload.daySeconds()), background);
-        Levels levels = new Levels(target, run.fleet().tables().getFirst().table(), clock);
-        background.repeat("pinned-reads", Math.max(3, workload.rate() / 50), readers::readPinned);
-        background.repeat("iceberg-reads", Math.max(1, workload.rate() / 500), readers::readThroughIceberg);
-        background.repeat("holds", Math.max(2, workload.rate() / 100), readers::checkHold);
-        background.repeat("deletes", Math.max(1, workload.tables() / 30), janitor::visitNextTable);
-        background.repeat("samples", 1, () -> {
+        Everyday everyday = Everyday.start(target, workload, Duration.ofSeconds(retentionSeconds));
+        Levels levels =
+                new Levels(target, everyday.run().fleet().tables().getFirst().table(), everyday.clock());
+        everyday.background().repeat("samples", 1, () -> {
             levels.sample();
-            background.pause(SAMPLE_INTERVAL);
+            everyday.background().pause(SAMPLE_INTERVAL);
         });
-        WriterReport writers;
-        Map<String, Background.Tally> tallies;
-        try {
-            writers = run.measure(clock);
-        } finally {
-            tallies = background.stop();
-        }
+        Everyday.Result result = everyday.measure();
         List<Levels.Sample> samples = levels.samples();
         return new SteadyReport(
-                writers,
-                run.check(janitor.keptFromMicros()),
-                tallies,
+                result,
                 Levels.trends(samples),
                 samples.stream()
                         .mapToLong(Levels.Sample::mostFilesInAPartition)

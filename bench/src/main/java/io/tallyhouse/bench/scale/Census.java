@@ -9,6 +9,7 @@ import java.io.File;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * The catalog's size as the nodes report it.
@@ -44,18 +45,20 @@ public record Census(
 
     /** The busy tables' snapshots and files come and go with maintenance, so those counts have only a floor. */
     public boolean holds(Size seeded, int busyTables) {
-        return tables == (long) busyTables + seeded.tables()
+        return tables == (long) busyTables + Reads.TABLES + seeded.tables()
                 && droppedTables == seeded.droppedTables()
                 && Math.min(snapshots, liveFiles) >= seeded.snapshots();
     }
 
     /** A file that RocksDB deletes meanwhile counts as empty. */
     private static long rowBytesOnDisk(LocalCluster cluster) {
+        return rowFiles(cluster).mapToLong(File::length).sum();
+    }
+
+    static Stream<File> rowFiles(LocalCluster cluster) {
         return cluster.nodes().stream()
                 .flatMap(node -> Streams.stream(Files.fileTraverser().breadthFirst(new File(node.dir(), "replicas"))))
-                .filter(file -> file.getName().endsWith(".sst"))
-                .mapToLong(File::length)
-                .sum();
+                .filter(file -> file.getName().endsWith(".sst"));
     }
 
     @Override

@@ -27,7 +27,6 @@ import org.apache.iceberg.expressions.Expressions;
  *
  * @param listLastDay as the Java client sees it, with every page fetched and parsed
  * @param listPage the same for the last {@value #PAGE_FILES} files, chosen by their bounds
- * @param listSmallTable the same for a table of that many files
  */
 public record LargestTable(
         long snapshots,
@@ -39,7 +38,6 @@ public record LargestTable(
         long listedFiles,
         Latency listLastDay,
         Latency listPage,
-        Latency listSmallTable,
         Verdict check) {
     private static final int FULL_SNAPSHOTS = 1_000_000;
     private static final int FILES_PER_SNAPSHOT = 10;
@@ -63,12 +61,6 @@ public record LargestTable(
                 Plan.startOfDayMicros(0) - TimeUnit.MICROSECONDS.convert(BETWEEN_FILES.multipliedBy(PAGE_FILES));
         Latency listLastDay = time(() -> listSince(large.table(), dayStartMicros));
         Latency listPage = time(() -> listSince(large.table(), pageStartMicros));
-        Table thousand = growth.addTable(
-                        "thousand",
-                        new Seeder.History(PAGE_FILES / FILES_PER_SNAPSHOT, FILES_PER_SNAPSHOT, BETWEEN_FILES))
-                .table();
-        Latency listSmallTable =
-                time(() -> Preconditions.checkState(thousand.files().stream().count() == PAGE_FILES));
         long listed = listSince(large.table(), dayStartMicros);
         long listedOfPage = listSince(large.table(), pageStartMicros);
         Preconditions.checkState(listedOfPage == Math.min(files, PAGE_FILES), "%s files were listed", listedOfPage);
@@ -91,7 +83,6 @@ public record LargestTable(
                 listed,
                 listLastDay,
                 listPage,
-                listSmallTable,
                 run.check(plan.startMicros()));
     }
 
@@ -107,7 +98,6 @@ public record LargestTable(
         WriterReport.line(out, "last day", "%,d of its %,d files listed".formatted(listedFiles, lastDayFiles));
         WriterReport.line(out, "listing", listLastDay);
         WriterReport.line(out, "last 1,000", listPage);
-        WriterReport.line(out, "table of 1,000", listSmallTable);
         WriterReport.line(out, "check", check);
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.bench.scale;
 
 import io.tallyhouse.bench.load.WriterReport;
+import io.tallyhouse.bench.steady.Everyday;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,8 @@ public record ScaleResults(
         double p99Ratio,
         IdleTables.Result idleTables,
         double idleP99Ratio,
+        Restart restart,
+        Everyday.@Nullable Result everyday,
         @Nullable LargestTable largestTable) {
     private static final String CAVEAT = "Seeded entries name files that were never uploaded; their tables have"
             + " compaction.enabled=false and are not audited. Dropped tables had no files. Timed commits name real files.";
@@ -53,7 +56,12 @@ public record ScaleResults(
     }
 
     public static ScaleResults of(
-            Seeding seeding, List<Stage> stages, IdleTables.Result idle, @Nullable LargestTable largest) {
+            Seeding seeding,
+            List<Stage> stages,
+            IdleTables.Result idle,
+            Restart restart,
+            Everyday.@Nullable Result everyday,
+            @Nullable LargestTable largest) {
         double lastP99Ms = stages.getLast().writers().commit().p99Ms();
         return new ScaleResults(
                 CAVEAT,
@@ -62,18 +70,25 @@ public record ScaleResults(
                 lastP99Ms / stages.getFirst().writers().commit().p99Ms(),
                 idle,
                 idle.firstCommit().p99Ms() / lastP99Ms,
+                restart,
+                everyday,
                 largest);
     }
 
     public boolean passed() {
         return stages.stream().allMatch(Stage::passed)
                 && idleTables.check().passed()
+                && (everyday == null || everyday.passed())
                 && (largestTable == null || largestTable.passed());
     }
 
     public void print(PrintWriter out) {
         stages.forEach(stage -> stage.print(out));
         WriterReport.line(out, "idle check", idleTables.check());
+        if (everyday != null) {
+            out.printf("%nThe everyday load%n");
+            everyday.print(out);
+        }
         if (largestTable != null) {
             largestTable.print(out);
         }
@@ -86,6 +101,7 @@ public record ScaleResults(
                     String.format(Locale.ROOT, "size %.3f", stage.factor()),
                     stage.writers().commit());
         }
+        WriterReport.line(out, "restart", restart);
         WriterReport.line(out, "idle tables", idleTables.firstCommit());
         WriterReport.line(
                 out,

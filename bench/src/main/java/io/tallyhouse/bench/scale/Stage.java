@@ -2,9 +2,11 @@ package io.tallyhouse.bench.scale;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.CharMatcher;
+import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.TimedRun;
 import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.WriterReport;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.node.local.ClusterFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One timed run, and the catalog that it met.
@@ -25,12 +28,14 @@ public record Stage(
         Census census,
         boolean censusMatches,
         @JsonUnwrapped WriterReport writers,
+        Reads.Result reads,
         List<Long> residentBytes,
         Verdict check) {
 
-    /** Call once the run has been measured. */
-    public static Stage of(double factor, Size seeded, Census census, TimedRun run, WriterReport writers)
-            throws IOException {
+    public static Stage measure(double factor, Size seeded, Census census, TimedRun run, Reads reads, RunClock clock)
+            throws IOException, InterruptedException {
+        CompletableFuture<Reads.Result> timedReads = reads.beside(run.plan().workload(), clock);
+        WriterReport writers = run.measure(clock);
         WriterReport.line(run.target().progress(), "Timed", writers.commit());
         List<Long> residentBytes = new ArrayList<>();
         for (ClusterFile.Entry node : run.target().ownCluster().nodes()) {
@@ -41,6 +46,7 @@ public record Stage(
                 census,
                 census.holds(seeded, run.fleet().tables().size()),
                 writers,
+                Futures.await(timedReads),
                 residentBytes,
                 run.check(run.plan().startMicros()));
     }
@@ -53,6 +59,7 @@ public record Stage(
         out.printf(Locale.ROOT, "%nAt %.3f times full size%n", factor);
         WriterReport.line(out, "catalog", census + (censusMatches ? "" : "; FAILED, as that is not what was seeded"));
         writers.print(out);
+        reads.print(out);
         WriterReport.line(
                 out,
                 "resident MB",
