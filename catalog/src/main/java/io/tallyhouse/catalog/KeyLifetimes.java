@@ -1,13 +1,11 @@
 package io.tallyhouse.catalog;
 
 import io.tallyhouse.model.Failure;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.HexFormat;
 
 /** How long request keys are kept, and how one that has been forgotten is told from a new one. */
 public final class KeyLifetimes {
-    private static final Pattern UUID_V7 =
-            Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
+    private static final String UUID_V7 = "xxxxxxxx-xxxx-7xxx-xxxx-xxxxxxxxxxxx";
 
     private KeyLifetimes() {}
 
@@ -16,10 +14,24 @@ public final class KeyLifetimes {
         return lifetimeMs + lifetimeMs / 10;
     }
 
+    /** The time that a UUIDv7 carries, or zero for any other key. */
+    public static long timeMs(String key) {
+        if (key.length() != UUID_V7.length()) {
+            return 0;
+        }
+        for (int at = 0; at < key.length(); at++) {
+            char wanted = UUID_V7.charAt(at);
+            if (wanted == 'x' ? !HexFormat.isHexDigit(key.charAt(at)) : key.charAt(at) != wanted) {
+                return 0;
+            }
+        }
+        return Math.max(1, HexFormat.fromHexDigitsToLong(key, 0, 8) << 16 | HexFormat.fromHexDigitsToLong(key, 9, 13));
+    }
+
     /** Refuses an unknown key that carries its own time, if it could have been used and forgotten since. */
     public static void requireRecent(String key, long wallTimeMs, long lifetimeMs) {
-        Matcher uuid = UUID_V7.matcher(key);
-        if (uuid.matches() && Long.parseLong(uuid.group(1) + uuid.group(2), 16) < wallTimeMs - lifetimeMs) {
+        long timeMs = timeMs(key);
+        if (timeMs != 0 && timeMs < wallTimeMs - lifetimeMs) {
             throw Failure.EXPIRED.because(
                     "key '%s' is too old to tell whether its request was applied; check its effect".formatted(key));
         }

@@ -60,8 +60,7 @@ final class Chores {
                 boolean crowded = files >= (fast ? ENOUGH_FILES : CROWD_FILES);
                 long waitMs = files >= ENOUGH_FILES ? ENOUGH_FILES_WAIT_MS : FEW_FILES_WAIT_MS;
                 row.setCrowded(row.getCrowded() || crowded)
-                        .setCompactDueMs(
-                                DueQueues.sooner(row.getCompactDueMs(), nowMs + (crowded ? 0 : waitMs)));
+                        .setCompactDueMs(DueQueues.sooner(row.getCompactDueMs(), nowMs + (crowded ? 0 : waitMs)));
             }
         }
     }

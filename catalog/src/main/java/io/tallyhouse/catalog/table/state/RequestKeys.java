@@ -20,7 +20,7 @@ final class RequestKeys {
     static @Nullable CommitResult firstAnswer(TableView table, List<RequestKey> keys) {
         CommitResult.Builder answer = CommitResult.newBuilder();
         for (RequestKey key : keys) {
-            RequestKeyRow known = table.find(key(table, key.getKey()), RequestKeyRow.parser());
+            RequestKeyRow known = find(table, key.getKey());
             if (known != null && known.getFingerprint() != key.getFingerprint()) {
                 throw Failure.INVALID.because(
                         "key '%s' was already used for a different request".formatted(key.getKey()));
@@ -39,6 +39,7 @@ final class RequestKeys {
     /** A key goes with the snapshot row that lists it; one that made no snapshot needs a timer. */
     static void remember(TableEdit table, List<RequestKey> keys, boolean listedInSnapshot) {
         for (RequestKey key : keys) {
+            table.row.setNewestKeyMs(Math.max(table.row.getNewestKeyMs(), KeyLifetimes.timeMs(key.getKey())));
             Key row = key(table, key.getKey());
             table.put(
                     row,
@@ -54,6 +55,13 @@ final class RequestKeys {
 
     static void forget(TableEdit table, String key) {
         table.delete(key(table, key));
+    }
+
+    /** A key newer than all that the table has had needs no look-up, and nearly every key is. */
+    private static @Nullable RequestKeyRow find(TableView table, String key) {
+        return KeyLifetimes.timeMs(key) > table.row.getNewestKeyMs()
+                ? null
+                : table.find(key(table, key), RequestKeyRow.parser());
     }
 
     private static Key key(TableView table, String key) {
