@@ -7,6 +7,7 @@ import io.tallyhouse.bench.load.ScratchCluster;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.client.http.Json;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.node.client.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -86,6 +87,8 @@ abstract class Benchmark implements Callable<Integer> {
                         Objects.requireNonNull(jsonFile.toAbsolutePath().getParent()))) {
             throw new IOException("cannot write " + jsonFile);
         }
+        // A generator that waits for a core would charge its own delay to the cluster.
+        Scheduling.PROMPT.applyToThisThread();
         // Left alone, the collector fills a quarter of the machine's memory, which the nodes' page cache needs.
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption(

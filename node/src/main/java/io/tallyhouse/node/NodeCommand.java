@@ -4,6 +4,7 @@ import ch.qos.logback.classic.LoggerContext;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.config.NodeSettings;
 import java.io.IOException;
@@ -47,6 +48,8 @@ final class NodeCommand implements Subcommand {
         Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> log.error("Thread {} died", thread, bug));
 
         loadRocksDb();
+        // Every thread started from here on inherits this, and those with long tasks give it up.
+        Scheduling.PROMPT.applyToThisThread();
 
         Thread main = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(main)));

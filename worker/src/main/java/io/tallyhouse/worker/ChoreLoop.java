@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
@@ -79,7 +80,7 @@ final class ChoreLoop implements AutoCloseable {
             return factory;
         }
         return work -> factory.newThread(() -> {
-            Niceness.lowerThisThread();
+            Scheduling.BACKGROUND.applyToThisThread();
             work.run();
         });
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.platform;
 
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
 import java.security.SecureRandom;
@@ -30,8 +31,8 @@ public final class SystemPlatform implements Platform {
     private final ScheduledExecutorService ownLoopThread = Executors.newSingleThreadScheduledExecutor(threads("raft"));
 
     private final ThreadLoop loop;
-    private final ExecutorService logWriter = pool("log-writer", 1);
-    private final ExecutorService disk = pool("replica-disk", DISK_THREADS);
+    private final ExecutorService logWriter = pool("log-writer", 1, Scheduling.PROMPT);
+    private final ExecutorService disk = pool("replica-disk", DISK_THREADS, Scheduling.PATIENT);
     private final ExecutorService appliers;
     private final ExecutorService backgroundAppliers;
     private final ExecutorService queries;
@@ -49,9 +50,9 @@ public final class SystemPlatform implements Platform {
         int threads = Math.min(
                 settings.get(ReplicationSettings.THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
-        this.appliers = warmPool("applier", threads);
-        this.backgroundAppliers = warmPool("follower-applier", threads);
-        this.queries = warmPool("group-query", threads);
+        this.appliers = warmPool("applier", threads, Scheduling.PROMPT);
+        this.backgroundAppliers = warmPool("follower-applier", threads, Scheduling.PATIENT);
+        this.queries = warmPool("group-query", threads, Scheduling.PROMPT);
         this.wallClock = wallClock;
     }
 
@@ -112,23 +113,25 @@ public final class SystemPlatform implements Platform {
     }
 
     /** The queues need no bound of their own: whoever submits work has already counted its bytes. */
-    private static ExecutorService pool(String name, int size) {
+    private static ExecutorService pool(String name, int size, Scheduling scheduling) {
         return new ThreadPoolExecutor(
                 size,
                 size,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                threads(name),
+                scheduling.threads(threads(name)),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 
     /** This kind of pool wakes the thread that slept last, whose caches are still warm. */
-    private static ExecutorService warmPool(String name, int size) {
-        ForkJoinPool.ForkJoinWorkerThreadFactory named = pool -> {
-            ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-            thread.setName(name + "-" + thread.threadId());
-            return thread;
+    private static ExecutorService warmPool(String name, int size, Scheduling scheduling) {
+        ForkJoinPool.ForkJoinWorkerThreadFactory named = pool -> new ForkJoinWorkerThread(pool) {
+            @Override
+            protected void onStart() {
+                setName(name + "-" + getPoolIndex());
+                scheduling.applyToThisThread();
+            }
         };
         return new ForkJoinPool(size, named, (_, problem) -> LOG.error("A {} task failed", name, problem), true);
     }

@@ -21,6 +21,7 @@ final class ApplyQueue {
     private static final long RUN_BYTES = 256 << 10;
     private static final long MAX_BYTES = 16 << 20;
     private static final int OVERHEAD_BYTES = 256;
+    private static final Duration GATHERING = Duration.ofMillis(40);
     private static final Duration STALL = Duration.ofSeconds(2);
 
     private record Committed(Entry entry, long bytes, CompletableFuture<List<ByteString>> replies) {}
@@ -37,6 +38,7 @@ final class ApplyQueue {
     /** Someone waits for the newest entry. */
     private boolean urgent;
 
+    private boolean timed;
     private boolean running;
     private boolean closed;
 
@@ -56,6 +58,10 @@ final class ApplyQueue {
             waiting.add(committed);
             bytes += committed.bytes();
             urgent = awaited;
+            if (!awaited && !timed) {
+                timed = true;
+                context.loop().schedule(this::endGathering, GATHERING);
+            }
         }
         startIfDue(RUN_BYTES);
         return committed.replies();
@@ -66,11 +72,6 @@ final class ApplyQueue {
         return waiting.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : waiting.getLast().replies();
-    }
-
-    /** Applies what has gathered. */
-    void tick() {
-        startIfDue(0);
     }
 
     synchronized int size() {
@@ -90,6 +91,17 @@ final class ApplyQueue {
     /** What is left is in the log, and is applied when the rows are next opened. */
     synchronized void close() {
         closed = true;
+    }
+
+    /** Each group has a timer of its own. On a shared tick, all would want a core at the same moment. */
+    private void endGathering() {
+        synchronized (this) {
+            timed = running && !closed;
+            if (timed) {
+                context.loop().schedule(this::endGathering, GATHERING);
+            }
+        }
+        startIfDue(0);
     }
 
     private void startIfDue(long enoughBytes) {

@@ -160,7 +160,6 @@ public final class RaftGroup {
         }
         context.loop().schedule(this::tick, timers.untilNextTick());
         timers.tick();
-        applying.tick();
         if (leads()
                 && applying.isStalled()
                 && !node.state().remoteVotingMembers().isEmpty()) {

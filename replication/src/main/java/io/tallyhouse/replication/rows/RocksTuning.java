@@ -1,5 +1,7 @@
 package io.tallyhouse.replication.rows;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.DamagedException;
@@ -10,10 +12,12 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
@@ -24,6 +28,8 @@ public final class RocksTuning implements Databases {
         RocksDB.loadLibrary();
     }
 
+    private static final int FLUSH_THREADS = 2;
+    private static final int COMPACTION_THREADS = 3;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int DELETION_WINDOW_KEYS = 10_000;
     private static final int DELETIONS_TO_COMPACT = 5_000;
@@ -35,6 +41,7 @@ public final class RocksTuning implements Databases {
     private final Options options;
 
     public RocksTuning(Settings settings) {
+        startThreads();
         long writeBufferBytes = settings.get(ReplicationSettings.WRITE_BUFFER_BYTES);
         // Write buffers are charged to the cache, so its size is the whole budget.
         cache = new LRUCache(settings.get(ReplicationSettings.CACHE_BYTES) + writeBufferBytes, -1, false, 0.5);
@@ -86,6 +93,16 @@ public final class RocksTuning implements Databases {
         filter.close();
         writeBuffers.close();
         cache.close();
+    }
+
+    /** RocksDB's threads would otherwise inherit the scheduling of whichever thread first opened a database. */
+    private static void startThreads() {
+        Thread starter = Scheduling.PATIENT.threads(Thread::new).newThread(() -> {
+            Env.getDefault().setBackgroundThreads(FLUSH_THREADS, Priority.HIGH);
+            Env.getDefault().setBackgroundThreads(COMPACTION_THREADS, Priority.LOW);
+        });
+        starter.start();
+        Uninterruptibles.joinUninterruptibly(starter);
     }
 
     /** Indexes and filters are split and cached like data, so memory does not grow with the rows. */
