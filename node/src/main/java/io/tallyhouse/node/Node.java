@@ -42,6 +42,8 @@ import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.s3.S3Server;
 import io.tallyhouse.store.s3.SignedCredentials;
+import io.tallyhouse.transport.ClockSync;
+import io.tallyhouse.transport.ClusterClock;
 import io.tallyhouse.transport.NettyTransport;
 import io.tallyhouse.transport.Transport;
 import io.tallyhouse.worker.Maintenance;
@@ -52,8 +54,8 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +66,7 @@ final class Node implements AutoCloseable {
 
     private final NodeConfig config;
     private final Settings settings;
-    private final InstantSource clock = InstantSource.system();
+    private final ClusterClock clock = new ClusterClock(InstantSource.system(), System::nanoTime);
     private final Closer started = Closer.create();
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
 
@@ -88,6 +90,7 @@ final class Node implements AutoCloseable {
                 own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls()));
 
         transport.setPeers(peerAddresses(List.of(), _ -> false));
+        own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.part("replicas"), transport, settings, metrics));
         ClusterService cluster = own(ClusterService.start(
@@ -154,14 +157,15 @@ final class Node implements AutoCloseable {
                 transport,
                 () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
                 housekeeper::backlogs);
-        if (config.self().roles().contains(Role.CATALOG)) {
+        Set<Role> roles = config.self().roles();
+        if (roles.contains(Role.CATALOG)) {
             housekeeper.start();
         }
-        if (config.self().roles().contains(Role.WORKER)) {
-            own(Maintenance.start(catalog, objects, config.self().roles().contains(Role.CATALOG), settings, metrics));
+        if (roles.contains(Role.WORKER)) {
+            own(Maintenance.start(catalog, objects, clock, roles.contains(Role.CATALOG), settings, metrics));
         }
 
-        Gateway.Security security = secrets.forPorts(home.tenants(), clock);
+        Gateway.Security security = secrets.forPorts(home.tenants(), clock.checked());
         SignedCredentials credentials = new SignedCredentials(config.secret());
         IcebergService iceberg = new IcebergService(catalog, objects, settings);
         own(S3Server.start(
@@ -174,10 +178,10 @@ final class Node implements AutoCloseable {
                 new UploadReceipts(config.secret()),
                 admission,
                 settings,
-                clock,
+                clock.checked(),
                 metrics));
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
-        Queries queries = new Queries(new QueryLedger(groups), objects, settings);
+        Queries queries = new Queries(new QueryLedger(groups), objects, clock, settings);
         NodeQueries sql = own(new NodeQueries(config, security));
         cluster.attach(new NodeParts(store, queries::runningHere, metrics, config.directory()));
         Backend backend = new Backend(
@@ -187,15 +191,11 @@ final class Node implements AutoCloseable {
                         credentials, cluster, config.self().id(), settings.get(GatewaySettings.BALANCED_S3_URL)),
                 clock,
                 admission);
-        BooleanSupplier ready = () -> store.isCaughtUp()
-                && cluster.map()
-                        .node(config.self().id())
-                        .filter(ClusterNode::isActive)
-                        .isPresent();
+
         own(Gateway.start(
                 config.httpListenAddress(),
                 backend,
-                new NodeView(cluster, groups, ready, cluster::status, metrics::scrape),
+                new NodeView(cluster, groups, () -> isReady(cluster, store), cluster::status, metrics::scrape),
                 security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
@@ -211,6 +211,15 @@ final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         started.close();
+    }
+
+    private boolean isReady(ClusterService cluster, StoreService store) {
+        return store.isCaughtUp()
+                && clock.isSettled()
+                && cluster.map()
+                        .node(config.self().id())
+                        .filter(ClusterNode::isActive)
+                        .isPresent();
     }
 
     /** The configuration wins over the map, so that nodes that have all moved can still find each other. */

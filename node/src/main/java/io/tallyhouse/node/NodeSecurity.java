@@ -47,7 +47,8 @@ final class NodeSecurity implements AutoCloseable {
 
     /** What every port that tenants reach checks them with. */
     Gateway.Security forPorts(Tenants tenants, InstantSource clock) {
-        TenantPermits permits = new TenantPermits(tenants, clock, System::nanoTime);
+        // The machine's own clock, which goes on while it sleeps. A step of it costs only one more read.
+        TenantPermits permits = new TenantPermits(tenants, config.settings(), InstantSource.system(), System::nanoTime);
         Tokens tokens =
                 new Tokens(config.secret(), config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
         return new Gateway.Security(config.secret(), new Guard(tokens, operatorTokens), permits, tls());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 peers.put(node, dial(node, HostAndPort.fromString(address)));
             }
         });
+    }
+
+    /** The other nodes that it dials. */
+    public List<String> peers() {
+        return List.copyOf(peers.keySet());
     }
 
     @Override

@@ -19,7 +19,9 @@ public enum Service {
     /** Joining and the cluster map. */
     CLUSTER(7),
     /** What tenants have used on each node. */
-    USAGE(8);
+    USAGE(8),
+    /** Readings of wall clocks. */
+    CLOCK(20);
 
     private final int wireId;
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FrameParserFuzzTest {
-    private static final int SEEDS = 3_000;
+    private static final int SEEDS = Integer.getInteger("fuzz.scale", 1) * 3_000;
     private static final int MAX_PAYLOAD_BYTES = 300;
 
     @Test

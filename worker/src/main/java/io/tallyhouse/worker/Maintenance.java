@@ -44,7 +44,12 @@ public final class Maintenance implements AutoCloseable {
     }
 
     public static Maintenance start(
-            Catalog catalog, ObjectStore store, boolean besideCatalog, Settings settings, MeterRegistry metrics) {
+            Catalog catalog,
+            ObjectStore store,
+            InstantSource clock,
+            boolean besideCatalog,
+            Settings settings,
+            MeterRegistry metrics) {
         Duration poll =
                 settings.get(WorkerSettings.POLL).multipliedBy(besideCatalog ? POLLS_PER_ROUND_BESIDE_CATALOG : 1);
         Duration lease = settings.get(WorkerSettings.LEASE);
@@ -54,7 +59,7 @@ public final class Maintenance implements AutoCloseable {
         int crowdedThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
         int otherThreads = Math.ceilDiv(crowdedThreads, 2);
         ReaderProcesses readers = new ReaderProcesses(crowdedThreads + otherThreads);
-        Compactor compactor = new Compactor(catalog, store, readers, InstantSource.system(), settings, metrics);
+        Compactor compactor = new Compactor(catalog, store, readers, clock, settings, metrics);
 
         ChoreLoop.Plan collection = new ChoreLoop.Plan(
                 Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, poll, lease, Thread.ofVirtual());

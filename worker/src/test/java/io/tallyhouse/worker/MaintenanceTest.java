@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,7 +37,8 @@ class MaintenanceTest {
         });
         Settings settings = new Settings(Map.of("maintenance.poll-ms", "10", "maintenance.lease-seconds", "7200"));
 
-        try (var _ = Maintenance.start(worker.catalog, worker.store, false, settings, worker.metrics)) {
+        try (var _ = Maintenance.start(
+                worker.catalog, worker.store, InstantSource.system(), false, settings, worker.metrics)) {
             warehouse.memory.tidy();
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> busy.head().getTotals().getDataFiles() == 1);

@@ -4,6 +4,7 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -19,13 +20,10 @@ import org.slf4j.LoggerFactory;
 final class KeyringLease {
     private static final Logger LOG = LoggerFactory.getLogger(KeyringLease.class);
 
-    /** Leaves a request that was let in at the last moment ten seconds of the minute that is promised. */
-    private static final long TRUST_MS = 50_000;
+    /** A lease in use is renewed in the background, so by default requests outlast 35 s without the home shard. */
+    private static final double RENEWED_AFTER = 0.3;
 
-    /** A lease in use is renewed in the background, so requests outlast 35 s without the home shard. */
-    private static final long RENEW_MS = 15_000;
-
-    private static final long RETRY_MS = 2_000;
+    private static final long RETRY_MS = 500;
 
     /** Short, so that a tenant is back soon after it is resumed. */
     private static final long SUSPENDED_TRUST_MS = 2_000;
@@ -40,6 +38,7 @@ final class KeyringLease {
     }
 
     private final Supplier<Keyring> source;
+    private final long trustMs;
     private final InstantSource clock;
     private final LongSupplier nanoTime;
     private volatile Reading last = new Reading(0, 0, 0, 0, new long[0], false);
@@ -48,7 +47,8 @@ final class KeyringLease {
     private volatile long begunAtNanos;
     private CompletableFuture<Reading> reading = CompletableFuture.completedFuture(last);
 
-    KeyringLease(Supplier<Keyring> source, InstantSource clock, LongSupplier nanoTime) {
+    KeyringLease(Supplier<Keyring> source, Duration trust, InstantSource clock, LongSupplier nanoTime) {
+        this.trustMs = trust.toMillis();
         this.source = source;
         this.clock = clock;
         this.nanoTime = nanoTime;
@@ -71,7 +71,7 @@ final class KeyringLease {
         if (!trusts(known, ageMs) || known.suspended() || !known.has(serial)) {
             return false;
         }
-        if (ageMs > RENEW_MS && nanoTime.getAsLong() - begunAtNanos > RETRY_MS * 1_000_000) {
+        if (ageMs > trustMs * RENEWED_AFTER && nanoTime.getAsLong() - begunAtNanos > RETRY_MS * 1_000_000) {
             var _ = read();
         }
         return true;
@@ -97,7 +97,7 @@ final class KeyringLease {
     }
 
     private boolean trusts(Reading known, long ageMs) {
-        return known.number() > distrustedThrough && ageMs < (known.suspended() ? SUSPENDED_TRUST_MS : TRUST_MS);
+        return known.number() > distrustedThrough && ageMs < (known.suspended() ? SUSPENDED_TRUST_MS : trustMs);
     }
 
     /** The wall clock can be set back, and the other stands still while a machine sleeps, so the older answer counts. */
@@ -108,12 +108,14 @@ final class KeyringLease {
     /** Waits for a read that began after this call, and that no pause has made stale since. */
     private Reading readAfresh() {
         long earlier = readsBegun;
-        while (true) {
-            Reading known = Futures.await(read());
-            if (known.number() > earlier && ageMs(known) < TRUST_MS) {
-                return known;
-            }
+        Reading known = Futures.await(read());
+        if (known.number() <= earlier) {
+            known = Futures.await(read());
         }
+        if (ageMs(known) >= trustMs) {
+            throw Failure.UNAVAILABLE.because("this node took too long to check the credential");
+        }
+        return known;
     }
 
     /** However many requests wait, one read is under way. */

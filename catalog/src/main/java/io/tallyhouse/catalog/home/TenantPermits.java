@@ -4,9 +4,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.access.Permit;
 import io.tallyhouse.model.access.Permits;
 import io.tallyhouse.model.access.SecretId;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -14,6 +16,7 @@ import java.util.function.Supplier;
 /** This node's leases on tenants' keyrings, which all of its ports share. */
 public final class TenantPermits implements Permits {
     private final Tenants tenants;
+    private final Duration trust;
     private final InstantSource clock;
     private final LongSupplier nanoTime;
 
@@ -21,7 +24,8 @@ public final class TenantPermits implements Permits {
     private final Cache<Integer, KeyringLease> leases =
             Caffeine.newBuilder().weakValues().build();
 
-    public TenantPermits(Tenants tenants, InstantSource clock, LongSupplier nanoTime) {
+    public TenantPermits(Tenants tenants, Settings settings, InstantSource clock, LongSupplier nanoTime) {
+        this.trust = settings.get(HomeSettings.ACCESS_LEASE);
         this.tenants = tenants;
         this.clock = clock;
         this.nanoTime = nanoTime;
@@ -49,7 +53,8 @@ public final class TenantPermits implements Permits {
         return new LeasedPermit(
                 leases.get(
                         secret.tenant(),
-                        tenant -> new KeyringLease(() -> tenants.keyring(secret.homeShard(), tenant), clock, nanoTime)),
+                        tenant -> new KeyringLease(
+                                () -> tenants.keyring(secret.homeShard(), tenant), trust, clock, nanoTime)),
                 secret.serial());
     }
 

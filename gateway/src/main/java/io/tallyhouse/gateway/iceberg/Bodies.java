@@ -12,6 +12,12 @@ import org.apache.iceberg.util.JsonUtil;
 final class Bodies {
     private Bodies() {}
 
+    static ObjectNode creation(Request request) {
+        ObjectNode body = request.json();
+        SchemaShape.check(body.path("schema"));
+        return body;
+    }
+
     static TableName newName(Request request, ObjectNode body) {
         return TableName.newBuilder()
                 .addAllNamespace(request.namespace())
@@ -21,6 +27,7 @@ final class Bodies {
 
     static UpdateTableRequest update(Request request) {
         ObjectNode body = request.json();
+        body.path("updates").forEach(update -> SchemaShape.check(update.path("schema")));
         return Request.validated("commit", () -> {
             Preconditions.checkArgument(body.has("updates"), "it has no updates");
             return UpdateTableRequestParser.fromJson(body);

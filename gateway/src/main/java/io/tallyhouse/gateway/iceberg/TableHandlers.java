@@ -42,7 +42,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private static final byte[] METADATA_FIELD = "\"metadata\":".getBytes(UTF_8);
 
     Response create(Request request) {
-        ObjectNode body = request.json();
+        ObjectNode body = Bodies.creation(request);
         TableName name = Bodies.newName(request, body);
         boolean staged = body.path("stage-create").asBoolean(false);
         Function<TableId, DefinitionChange> definition = id -> NewTables.first(id, body);

@@ -21,7 +21,7 @@ import org.apache.iceberg.view.ViewMetadataParser;
 /** Creates, loads and replaces views. */
 record ViewHandlers(Names names, Views views) {
     Response create(Request request) {
-        ObjectNode body = request.json();
+        ObjectNode body = Bodies.creation(request);
         CreateViewRequest view = Request.validated("view", () -> CreateViewRequestParser.fromJson(body));
         TableName name = Bodies.newName(request, body);
         try {

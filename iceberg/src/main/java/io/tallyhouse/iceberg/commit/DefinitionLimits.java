@@ -13,8 +13,8 @@ import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** What any table's schemas, specs and sort orders must satisfy, beyond Iceberg's own checks. */
-final class DefinitionLimits {
-    private static final int MAX_COLUMNS = 10_000;
+public final class DefinitionLimits {
+    public static final int MAX_COLUMNS = 10_000;
 
     /** Iceberg reserves the highest ids for its metadata columns. */
     private static final int MAX_COLUMN_ID = Integer.MAX_VALUE - 201;

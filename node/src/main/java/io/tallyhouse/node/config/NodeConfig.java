@@ -177,6 +177,11 @@ public final class NodeConfig {
             throw new IllegalArgumentException(
                     "admin.token needs at least " + MIN_TOKEN_LENGTH + " characters, as does a second one");
         }
+        if (Stream.concat(tokens.stream(), Stream.of(settings.get(NodeSettings.CLUSTER_SECRET)))
+                .anyMatch(text -> text.startsWith("<") && text.endsWith(">"))) {
+            throw new IllegalArgumentException(
+                    "a secret is still the manual's placeholder; make one with `openssl rand -hex 32`");
+        }
         if (tokens.contains(settings.get(NodeSettings.CLUSTER_SECRET))) {
             throw new IllegalArgumentException(
                     "an admin token is sent with requests, so it cannot be the cluster's secret");

@@ -2,6 +2,7 @@ package io.tallyhouse.node.config;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Setting;
 import java.io.IOException;
@@ -34,9 +35,13 @@ class OperationsPageTest {
     }
 
     @Test
-    void theExampleConfigurationIsValid(@TempDir Path directory) throws IOException {
+    void theExampleConfigurationIsValidOnceItHasSecrets(@TempDir Path directory) throws IOException {
         String example = Files.readString(PAGE).split("```properties\n")[1].split("```")[0];
-        NodeConfig config = NodeConfig.read(Files.writeString(directory.resolve("node.properties"), example));
+        Path file = directory.resolve("node.properties");
+        assertThatThrownBy(() -> NodeConfig.read(Files.writeString(file, example)))
+                .hasMessageContaining("placeholder");
+
+        NodeConfig config = NodeConfig.read(Files.writeString(file, example.replaceAll("<(.*)>", "$1")));
         assertThat(config.members()).hasSize(3);
         assertThat(config.httpListenAddress().getPort()).isEqualTo(8100);
     }

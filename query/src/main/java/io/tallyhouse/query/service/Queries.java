@@ -24,12 +24,14 @@ import org.apache.arrow.memory.RootAllocator;
 public final class Queries implements QueryService, AutoCloseable {
     private final QueryLedger ledger;
     private final Results results;
+    private final InstantSource clock;
     private final Settings settings;
     private final Lifetimes lifetimes;
     private final BufferAllocator memory = new RootAllocator();
     private volatile Optional<Worker> worker = Optional.empty();
 
-    public Queries(QueryLedger ledger, ObjectStore store, Settings settings) {
+    public Queries(QueryLedger ledger, ObjectStore store, InstantSource clock, Settings settings) {
+        this.clock = clock;
         this.ledger = ledger;
         this.results = new Results(store, settings.get(QuerySettings.MAX_RESULT_BYTES));
         this.settings = settings;
@@ -47,7 +49,7 @@ public final class Queries implements QueryService, AutoCloseable {
     public void startWorker(
             String node, Engine engine, Submitters submitters, BooleanSupplier accepting, MeterRegistry metrics) {
         Workshop workshop = new Workshop(ledger, engine, submitters, results, metrics);
-        Tidier tidier = new Tidier(workshop, lifetimes, InstantSource.system());
+        Tidier tidier = new Tidier(workshop, lifetimes, clock);
         worker = Optional.of(Worker.start(node, workshop, tidier, accepting, settings));
     }
 

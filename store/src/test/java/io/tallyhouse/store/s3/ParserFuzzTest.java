@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tallyhouse.model.TableId;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -30,7 +31,7 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 
 /** Damaged input is refused with an S3 error, or still means exactly what was sent. Nothing else may happen. */
 class ParserFuzzTest {
-    private static final int ROUNDS = 5_000;
+    private static final int ROUNDS = Integer.getInteger("fuzz.scale", 1) * 5_000;
     private static final byte[] TELLING_BYTES = "\r\n :;=,/%&?+<>!0fF-".getBytes(UTF_8);
 
     private final Random random = new Random(2027);
@@ -38,6 +39,11 @@ class ParserFuzzTest {
             new Authenticator(Front.ISSUER, _ -> new SwitchedPermit(), InstantSource.system());
 
     private byte[] damage(byte[] original) {
+        byte[] once = damageOnce(original);
+        return once.length > 0 && random.nextInt(3) == 0 ? damage(once) : once;
+    }
+
+    private byte[] damageOnce(byte[] original) {
         int position = random.nextInt(original.length);
         byte[] before = Arrays.copyOf(original, position);
         byte[] noise = {
@@ -112,6 +118,41 @@ class ParserFuzzTest {
                     .isIn(Optional.empty(), Optional.of(intact));
             assertThat(understand(request.headBytes(), damage(request.body())))
                     .isIn(Optional.empty(), Optional.of(intact));
+        }
+    }
+
+    /** A tenant can sign whatever it likes, so these reach the parsers behind the signature. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"STREAMING-UNSIGNED-PAYLOAD-TRAILER", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "UNSIGNED-PAYLOAD"})
+    void aSignersOwnNonsenseIsReadOrRefusedAndNeverAServerError(String payloadKind) throws IOException {
+        WireRequest signed = WireRequest.sign(SdkHttpMethod.PUT, PREFIX + "a", new byte[0], _ -> {});
+        HttpRequest valid = decode(signed.headBytes());
+        SignatureChain signatures =
+                authenticator.authenticate(valid, Target.parse(valid.uri())).signatures();
+        byte[] head =
+                ("PUT /tallyhouse/a%20b?partNumber=1&uploadId=x HTTP/1.1\r\ncontent-length: 50\r\nx-amz-decoded-content-length: 5\r\n"
+                                + "x-amz-trailer: x-amz-checksum-crc32\r\nx-amz-content-sha256: " + payloadKind
+                                + "\r\n\r\n")
+                        .getBytes(UTF_8);
+        byte[] body = "3\r\nhel\r\n2\r\nlo\r\n0\r\nx-amz-checksum-crc32:NhCmhg==\r\n\r\n".getBytes(UTF_8);
+        for (int round = 0; round < ROUNDS; round++) {
+            HttpRequest request = decode(random.nextBoolean() ? damage(head) : head);
+            if (request == null || !request.headers().contains(Authenticator.CONTENT_SHA256)) {
+                continue;
+            }
+            try {
+                Operation.of(request, Target.parse(request.uri()));
+                Payload payload = Payload.read(
+                        request.headers(),
+                        new ByteArrayInputStream(random.nextBoolean() ? damage(body) : body),
+                        signatures,
+                        DeclaredChecksum.among(request.headers(), ChecksumAlgorithm.HEADER_PREFIX),
+                        100);
+                payload.content().transferTo(OutputStream.nullOutputStream());
+            } catch (S3Exception refused) {
+                assertThat(refused.error().status().code()).isNotIn(500, 503);
+            }
         }
     }
 

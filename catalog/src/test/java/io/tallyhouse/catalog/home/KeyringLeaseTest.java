@@ -1,0 +1,129 @@
+package io.tallyhouse.catalog.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.catalog.home.proto.CredentialRow;
+import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.catalog.home.proto.SecretRow;
+import io.tallyhouse.catalog.home.proto.Suspension;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KeyringLeaseTest {
+    private static final long OLD = 1;
+    private static final long NEW = 2;
+
+    private final AtomicLong wallMs = new AtomicLong();
+    private final AtomicLong monotonicMs = new AtomicLong();
+    private final AtomicInteger reads = new AtomicInteger();
+    private volatile Supplier<Keyring> home = () -> keyring(OLD);
+    private final KeyringLease lease = new KeyringLease(
+            () -> {
+                reads.incrementAndGet();
+                return home.get();
+            },
+            Settings.DEFAULTS.get(HomeSettings.ACCESS_LEASE),
+            () -> Instant.ofEpochMilli(wallMs.get()),
+            () -> monotonicMs.get() * 1_000_000);
+
+    @Test
+    void aLeaseInUseCostsNoReadAndIsRenewedInTheBackground() {
+        IntStream.range(0, 1000).forEach(_ -> lease.confirm(OLD));
+        assertThat(reads).hasValue(1);
+
+        home = () -> keyring(NEW);
+        pass(16_000);
+
+        assertThat(lease.isConfirmed(OLD)).isTrue();
+        await().until(() -> !lease.isConfirmed(OLD));
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> lease.screen(OLD));
+        assertThat(reads).hasValue(2);
+    }
+
+    @Test
+    void aSecretThatIsNewerThanTheLeaseWorksAtOnce() {
+        lease.confirm(OLD);
+        home = () -> keyring(NEW);
+
+        lease.screen(NEW);
+        lease.confirm(NEW);
+
+        assertThat(lease.isConfirmed(NEW)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "-1000,1", "1,0"})
+    void aNodeThatIsCutOffStopsWithinAMinuteThoughAClockGoesBackOrSleeps(long wallRate, long monotonicRate) {
+        lease.confirm(OLD);
+        home = () -> {
+            throw Failure.UNAVAILABLE.because("no leader");
+        };
+        pass(35_000);
+        lease.confirm(OLD);
+
+        wallMs.addAndGet(20_000 * wallRate);
+        monotonicMs.addAndGet(20_000 * monotonicRate);
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirm(OLD));
+    }
+
+    @Test
+    void anAnswerThatWasHeldUpForAMinuteAllowsNothing() {
+        home = () -> {
+            pass(60_000);
+            return keyring(OLD);
+        };
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirm(OLD));
+        assertThat(lease.isConfirmed(OLD)).isFalse();
+    }
+
+    @Test
+    void aReadFromBeforeAChangeOnThisNodeIsNotTrustedAfterIt() {
+        home = () -> {
+            lease.distrust();
+            return keyring(OLD);
+        };
+        lease.confirm(OLD);
+        home = () -> keyring(NEW);
+
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> lease.confirm(OLD));
+    }
+
+    @Test
+    void aSuspensionIsRefusedCheaplyAndItsEndIsSeenInSeconds() {
+        home = () -> keyring(OLD).toBuilder()
+                .setSuspension(Suspension.newBuilder().setSuspended(true))
+                .build();
+        IntStream.range(0, 100).forEach(_ -> MemoryHome.assertFails(Failure.FORBIDDEN, () -> lease.confirm(OLD)));
+        assertThat(reads).hasValue(1);
+
+        home = () -> keyring(OLD);
+        pass(2000);
+
+        lease.screen(OLD);
+        lease.confirm(OLD);
+    }
+
+    private void pass(long ms) {
+        wallMs.addAndGet(ms);
+        monotonicMs.addAndGet(ms);
+    }
+
+    private static Keyring keyring(long serial) {
+        return Keyring.newBuilder()
+                .setLastSerial(serial)
+                .addCredentials(CredentialRow.newBuilder()
+                        .setSecret(SecretRow.newBuilder().setSerial(serial)))
+                .build();
+    }
+}
