@@ -97,12 +97,25 @@ loaded machine, the busiest table reached 824 files in the first 36 s, and after
 worker and child costs 4.4 s of CPU, against 0.1 s some forty merges later, and at low priority on a full machine that is a long
 wait. Threads now wait briefly for a warm child before they start a cold one, but that did not lower the peak there (814 before):
 all four were started anyway. One full run on a quiet machine, with rows sent by the child but before the shared children, the
-dictionaries and the ordering by files waiting, reached 696. **No run has yet passed the limit.**
-Warming a child when the node starts is the next thing to try.
+dictionaries and the ordering by files waiting, reached 696. 
 
-Three changes shorten the wait for a turn. A shard is asked again after each turn, and not only at the next poll. A table counts
-as due earlier the more files it has waiting, by at most 30 s, so that a light table cannot starve. And a worker has four threads
-whatever its cores, since a turn on tiny files is largely round trips.
+Ordering the queue by files waiting was not enough either: 760. Two commits of 200 files can come within a second, so the wait must
+be a fraction of that. Four changes went in together, and the next run peaked at 285, with nothing above 143 in its first 90 s:
+
+- A worker rehearses a merge in memory when it starts, so its first child is warm.
+- Crowded tables have their own queue and threads. When a day ends, all 300 tables come due for their leftovers at once.
+- The reply to the commit that crowds a table wakes that node's worker, instead of a poll up to a second later.
+- A child stays with a job between its files. Passing it to another table made it rebuild its decoders, and the waits for that started
+  more cold children.
+
+## What it costs at the `peak` load
+
+At 5,000 commits a second on a busy machine, one node's two children took 8.7 s of CPU in 10 s, most of it in the one that had just
+started. With the changes above there was one child, which took 1.7 s. Merging threads went from 1,540 samples to 509. One run each,
+and a weak comparison: the machine was fuller during the second, which starves low-priority work. Part of that is work put off: a table that is not filling fast now waits for 128 files, or 30 s after 64, and the run lasted 32 s.
+
+We first let such a table wait for 128 files or 15 minutes. A test that appends 75 slowly showed that this broke the documented turn
+after 64. Much larger merges would save little, since most of the cost is by file, and their commits would hold their shard longer.
 
 ## Refused output
 

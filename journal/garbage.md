@@ -56,4 +56,55 @@ At first each shard rested after a step for a quarter of the step's time, steps 
 and two times what is needed, and it cost other tables dearly: their p99 rose from about 4 ms to 29 and 48. We had
 assumed that resting in proportion would protect commits. It protects one shard's thread, but 24 shards at once take the
 machine's cores. Steps are now a third of the size and evenly spaced over the whole node, and a worker deletes 8,000 a
-second. [Performance](../docs/performance.md) has the result.
+second. Other tables' p99 was then 1.6 times its quiet value during expiry, and 4.85 times during collection.
+
+A profile of that version found three faults:
+
+| found | change |
+|---|---|
+| The collector's limiter let 3,072 objects through at once, for 64 tables, and saved up a second's credit | batches of 256, evenly spaced, with no credit |
+| Each step began with a read of the queue, and moved the table's row in it. Stepping over the resulting tombstones was over half of the time in those reads | a round of up to 32 steps for one read; a due time changes once a second |
+| Each step scanned the table's timers, which was 204 of 481 samples in tidying | the table's row has the next timer's time |
+
+We then suspected the disk, which the store's syncs and RocksDB's flushes share with the log. The same run on tmpfs says no. One run
+each, of 800,000 snapshots and 180,000 objects, before the third change and with about 0.4 and 1.0 cores stolen:
+
+| | p99 without and during expiry | during collection |
+|---|---|---|
+| ext4 | 6.3, 10.9 (1.73 times) | 5.2, 16.2 (3.12 times) |
+| tmpfs | 5.3, 9.6 (1.82 times) | 3.6, 11.2 (3.07 times) |
+
+So it is CPU and waiting for a core. A deleted object costs each of three nodes about 90 µs: 24 in the catalog's rows, 34 in the
+store's writer, and the rest in index look-ups and RocksDB's compaction, most of it inserting into memtables. At 25,000 a second
+that more than doubled a node's CPU. The worst seconds were the first of each job, so short runs overstate the ratio.
+[Performance](../docs/performance.md) has the full-size result.
+
+## Polling
+
+Every worker asked every shard for three chores each second, and each leader read its queues eight times in two seconds: 336
+linearizable reads a second on an idle cluster of 24 shards, each a round trip to a majority. One survey a second now gives the
+gauges, starts tidying, and tells the leader's own worker what is due. Workers still poll, to find other nodes' backlogs, which makes
+about 60 reads a second in all.
+
+## Old definitions
+
+A schema is one more thing with a range of snapshots, so it goes through the same queue, once no kept definition lists it. Ending the
+range at the head would have been simpler, but the floor never passes the head of a table that only changes its schema. The range
+therefore ends at the last snapshot that names the schema, which costs a write only when a snapshot's schema is not its parent's.
+Ingest read every old schema to recognise dropped columns; their names now have one row.
+
+Metadata files have the same problem on a view. An index by definition version would need a second delete for every file that the
+floor does take, so each has a timer instead, which looks once a hold whether its version has gone.
+
+## Bounds of deleted rows
+
+A table's bounds only widened, so an erased value could live on as one. Clearing a bound when its file goes would leave it unknown for
+good. Instead tidying clears them all and walks the live files, while commits go on widening the same row; readers get the old bounds
+meanwhile. The walk costs the whole table, so it rests 10 ms a file before the next.
+
+## A pin that nobody holds
+
+`CompactionIT` once ended with 24 objects more than its snapshots needed, two minutes after its last fault. That is about one snapshot's
+files, and a pin whose reply is lost is taken again, leaving a spare for its whole lease of 5 minutes. The run kept no rows, so the
+cause is unproved. The client now asks for 45 s and renews at once. A request key would save that round trip, but must outlive the
+pin to stop a paused node's late copy.

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * as long as the server allows: a day by default.
  */
 public final class Pin implements AutoCloseable {
+    static final Duration FIRST_LEASE = Duration.ofSeconds(45);
+
     private static final Logger LOG = LoggerFactory.getLogger(Pin.class);
 
     private final Rest rest;
@@ -48,6 +50,9 @@ public final class Pin implements AutoCloseable {
 
     static Pin start(Rest rest, Route tenant, JsonNode reply, Duration lease) {
         Pin pin = new Pin(rest, tenant, reply, lease);
+        if (lease.compareTo(FIRST_LEASE) > 0) {
+            pin.renew();
+        }
         Thread.ofVirtual().name("pin-" + pin.id).start(pin::keepAlive);
         return pin;
     }

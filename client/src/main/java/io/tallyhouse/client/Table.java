@@ -212,10 +212,10 @@ public final class Table {
         adopt(Layout.of(alteration.current()));
     }
 
-    /** A pin that is taken twice does no harm: the spare one ends with its first lease. */
+    /** A resend may take a spare pin, which nobody releases. So the first lease is short, and ours is renewed at once. */
     private Pin pin(Map<String, Long> target, Duration lease) {
         Map<String, Long> body = new HashMap<>(target);
-        body.put("lease-seconds", lease.toSeconds());
+        body.put("lease-seconds", Math.min(lease.toSeconds(), Pin.FIRST_LEASE.toSeconds()));
         return Pin.start(rest, tenant.prefix(), rest.send("POST", route.to("pins"), body, Resend.FREELY), lease);
     }
 

@@ -31,6 +31,8 @@ final class ChoreLoop implements AutoCloseable {
     /** Asking a shard that is down takes until a timeout, so it is left out for this many times as long. */
     private static final int REST_FACTOR = 4;
 
+    private static final Duration LEAST_REST = Duration.ofSeconds(1);
+
     /** One bounded turn of work on one table. */
     interface Job {
         /** After a failure the table is offered again when its lease ends. */
@@ -130,7 +132,7 @@ final class ChoreLoop implements AutoCloseable {
             return catalog.upkeep().claim(shard, plan.chore(), limit, plan.lease());
         } catch (RuntimeException problem) {
             long nowNanos = System.nanoTime();
-            restUntilNanos.put(shard, nowNanos + plan.poll().toNanos() + REST_FACTOR * (nowNanos - startNanos));
+            restUntilNanos.put(shard, nowNanos + LEAST_REST.toNanos() + REST_FACTOR * (nowNanos - startNanos));
             metrics.counter("tallyhouse.maintenance.failed.claims", "chore", name)
                     .increment();
             LOG.debug("Cannot claim {} work in shard {}", name, shard, problem);

@@ -49,7 +49,7 @@ public final class CatalogPeer implements AutoCloseable {
                 replication.groups(), tables.lifecycle(), catalog.shards(), _ -> Long.MAX_VALUE, config.settings());
     }
 
-    Catalog catalog() {
+    public Catalog catalog() {
         return catalog;
     }
 

@@ -16,6 +16,7 @@ import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     private final AtomicInteger tenants = new AtomicInteger();
     private ExtensionContext owner;
     private Path directory;
+    private final List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
     private LocalCluster cluster;
     private List<TestNode> nodes;
     private boolean failed;
@@ -62,6 +64,15 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     public TestCluster with(String setting, Object value) {
         settings.put(setting, value.toString());
         return this;
+    }
+
+    public TestCluster withHeap(String size) {
+        jvmOptions.addAll(List.of("-Xms" + size, "-Xmx" + size));
+        return this;
+    }
+
+    public LocalCluster local() {
+        return cluster;
     }
 
     public List<TestNode> nodes() {
@@ -151,7 +162,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
                 + context.getTestMethod().map(Method::getName).map("."::concat).orElse("");
         directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), name + "-")
                 .toAbsolutePath();
-        cluster = LocalCluster.startTemporary(directory, size, settings, JVM_OPTIONS);
+        cluster = LocalCluster.startTemporary(directory, size, settings, jvmOptions);
         nodes = cluster.nodes().stream().map(this::testNode).toList();
         restartAndSettle();
         failed = false;
