@@ -1,16 +1,20 @@
 package io.tallyhouse.bench;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.TimedRun;
+import io.tallyhouse.bench.load.Timings;
 import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
 import io.tallyhouse.bench.load.Writers;
 import java.io.PrintWriter;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +34,7 @@ import picocli.CommandLine.Option;
         })
 final class CommitBench extends Benchmark {
     private static final int MAX_DEFAULT_TABLES = 30_000;
+    private static final int BUSIEST_TABLES = 10;
 
     @Mixin
     LoadOptions load;
@@ -63,7 +68,9 @@ final class CommitBench extends Benchmark {
     @Option(names = "--property", paramLabel = "KEY=VALUE", description = "A property for every table.")
     Map<String, String> properties = new LinkedHashMap<>();
 
-    record CommitReport(@JsonUnwrapped WriterReport writers, Verdict check) implements Report {
+    /** @param firstCommits those that were their table's first, which find its schema and rows in no cache */
+    record CommitReport(@JsonUnwrapped WriterReport writers, Latency busiestTables, Latency firstCommits, Verdict check)
+            implements Report {
         @Override
         public boolean passed() {
             return check.passed();
@@ -72,6 +79,8 @@ final class CommitBench extends Benchmark {
         @Override
         public void print(PrintWriter out) {
             writers.print(out);
+            WriterReport.line(out, "busiest " + BUSIEST_TABLES, busiestTables);
+            WriterReport.line(out, "first commits", firstCommits);
             WriterReport.line(out, "check", check);
         }
     }
@@ -101,6 +110,13 @@ final class CommitBench extends Benchmark {
     Report run(Target target, Workload workload) throws InterruptedException {
         TimedRun run =
                 TimedRun.prepare(target, workload, properties, new Writers.Style(liveUploads, viaAnyNode, !noReceipts));
-        return new CommitReport(run.measure(RunClock.startingSoon(workload)), run.check(0));
+        WriterReport writers = run.measure(RunClock.startingSoon(workload));
+        Timings times = run.writers().commitTimes();
+        Set<Integer> seen = new HashSet<>();
+        return new CommitReport(
+                writers,
+                times.of(commit -> commit.table() < BUSIEST_TABLES && commit.dueNanos() >= workload.warmUpNanos()),
+                times.of(commit -> seen.add(commit.table()) && commit.dueNanos() >= workload.warmUpNanos()),
+                run.check(0));
     }
 }

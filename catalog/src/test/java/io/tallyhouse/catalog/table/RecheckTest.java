@@ -64,6 +64,26 @@ class RecheckTest {
         assertRefused(Failure.INVALID, "missing", () -> table.append(file));
     }
 
+    @Test
+    void collectedCompactionOutputCostsAnOlderUploadNoRecheck() {
+        FileEntry early = table.data("early");
+        addAndRemove(table.data(TablePaths.COMPACTED + "a"));
+        table.collect();
+        races.addAll(List.of(NOTHING, NOTHING));
+
+        assertThat(table.paths(table.append(early))).containsExactly("early");
+        assertThat(races).as("the store was asked once").hasSize(1);
+    }
+
+    @Test
+    void compactionOutputThatIsCollectedAfterItsCheckIsRefused() {
+        FileEntry file = table.data(TablePaths.COMPACTED + "a");
+        addAndRemove(file);
+        races.add(table::collect);
+
+        assertRefused(Failure.INVALID, "missing", () -> table.append(file));
+    }
+
     /** The shard sends the commit back at its first file, without having looked at the second. */
     @Test
     void aDoomedFileBehindAnOldOneIsRefusedThoughTheStoreStillHasIt() {

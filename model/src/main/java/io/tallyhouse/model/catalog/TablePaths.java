@@ -13,6 +13,9 @@ public final class TablePaths {
     /** Where the parts of multipart uploads lie in a table's location. */
     public static final String UPLOADS = "uploads/";
 
+    /** How the names of compaction's files begin. */
+    public static final String COMPACTED = "data/compacted-";
+
     /** Some readers cut a URI at these, and would read another file than the one that was checked. */
     private static final CharMatcher AMBIGUOUS = CharMatcher.anyOf("?#\\").or(CharMatcher.javaIsoControl());
 

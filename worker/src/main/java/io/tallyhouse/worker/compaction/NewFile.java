@@ -41,7 +41,7 @@ final class NewFile {
         this.job = job;
         this.partition = partition;
         this.file = new TableFileIO(job.context().store(), job.table())
-                .newOutputFile(TablePaths.uri(job.table(), "data/compacted-" + UUID.randomUUID() + ".parquet"));
+                .newOutputFile(TablePaths.uri(job.table(), TablePaths.COMPACTED + UUID.randomUUID() + ".parquet"));
         this.writer = new RowWriter(file, schema, statistics, expectedRows);
     }
 

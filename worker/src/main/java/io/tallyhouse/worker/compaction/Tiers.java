@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 record Tiers(long targetBytes, long targetRows) {
     static final int FAN_IN = 16;
 
-    /** Keeps each commit, and so its time on the shard's thread, short. */
-    static final int MAX_INPUTS = 256;
+    /** Keeps each commit short, and small enough to land in one step, for which no writer of the table need wait. */
+    static final int MAX_INPUTS = 255;
 
     private static final int FEWEST_LEFTOVERS = 4;
 

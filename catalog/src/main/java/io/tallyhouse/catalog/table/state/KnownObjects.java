@@ -5,6 +5,8 @@ import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.RenderedObjects;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +23,8 @@ final class KnownObjects {
         }
         // A forgotten object kept its write time, so a newer upload cannot be one. Nor can a file that was unknown
         // at its check, unless something has been both added and forgotten since.
-        if (writtenWallMs <= table.row.getForgotWrittenWallMs()
+        if (writtenWallMs
+                        <= (isOurs(path) ? table.row.getForgotOursWrittenWallMs() : table.row.getForgotWrittenWallMs())
                 && checkedAtIndex <= table.row.getForgotKnownAtIndex()) {
             throw TryAgain.afterRecheck(table.now.index());
         }
@@ -68,8 +71,13 @@ final class KnownObjects {
                 table.delete(table.key(RowKind.DOOMED).add(each.getPath()));
                 row.setDoomedObjects(row.getDoomedObjects() - 1)
                         .setLastForgottenPath(each.getPath())
-                        .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), object.getKnownAtIndex()))
-                        .setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), object.getWrittenWallMs()));
+                        .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), object.getKnownAtIndex()));
+                if (isOurs(each.getPath())) {
+                    row.setForgotOursWrittenWallMs(
+                            Math.max(row.getForgotOursWrittenWallMs(), object.getWrittenWallMs()));
+                } else {
+                    row.setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), object.getWrittenWallMs()));
+                }
             }
         }
         if (row.getDoomedObjects() > 0) {
@@ -99,6 +107,14 @@ final class KnownObjects {
                 .filter(path -> table.path(path) == null)
                 .map(path -> ObjectWrite.newBuilder().setPath(path).build())
                 .toList();
+    }
+
+    /**
+     * Our own objects can be written and forgotten within seconds, and would make every slower writer's files look
+     * doubtful. Judging them apart is safe whoever wrote them, since a path is always on the same side.
+     */
+    private static boolean isOurs(String path) {
+        return path.startsWith(TablePaths.COMPACTED) || path.startsWith(RenderedObjects.DIRECTORY);
     }
 
     private static ObjectWrite describe(Row row, long writeId, boolean doomed) {
