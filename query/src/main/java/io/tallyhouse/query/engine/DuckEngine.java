@@ -96,8 +96,8 @@ public final class DuckEngine implements Engine {
 
     private Outcome inSandbox(Statement statement, Attempt attempt, Execution.Work work) {
         Sandbox sandbox = sandboxes.borrow(statement.tenantId());
-        try (Watch _ = new Watch(sandbox, maxTime, attempt::progress);
-                Scans scans = new Scans(sandbox, cache, prunes)) {
+        try (Scans scans = new Scans(sandbox, cache, prunes);
+                Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
             return work.run(sandbox, scans);
         } finally {
             sandboxes.giveBack(statement.tenantId(), sandbox);

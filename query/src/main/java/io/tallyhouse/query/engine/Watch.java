@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.Scans;
 import java.time.Duration;
 import java.util.function.DoubleConsumer;
 
@@ -14,7 +15,7 @@ final class Watch implements AutoCloseable {
     private final Ticker deadline;
     private final Ticker progress;
 
-    Watch(Sandbox sandbox, Duration maxTime, DoubleConsumer listener) {
+    Watch(Sandbox sandbox, Scans scans, Duration maxTime, DoubleConsumer listener) {
         limits = new Ticker(CHECK_INTERVAL, CHECK_INTERVAL, sandbox::enforceLimits);
         deadline = new Ticker(
                 maxTime,
@@ -24,7 +25,8 @@ final class Watch implements AutoCloseable {
         progress = new Ticker(
                 PROGRESS_INTERVAL,
                 PROGRESS_INTERVAL,
-                () -> sandbox.askProgress(fraction -> {
+                () -> sandbox.askProgress(reported -> {
+                    double fraction = scans.progress() >= 0 ? scans.progress() : reported;
                     if (fraction >= 0 && fraction <= 1) {
                         listener.accept(fraction);
                     }

@@ -108,6 +108,11 @@ public final class Scans implements AutoCloseable {
         return inputs.withLocations(message);
     }
 
+    /** DuckDB cannot tell how far a query over a stream has come. Negative if nothing is streamed. */
+    public double progress() {
+        return streams.progress();
+    }
+
     public long filesRead() {
         return inputs.filesRead();
     }
@@ -182,10 +187,12 @@ public final class Scans implements AutoCloseable {
         long rows = files.stream()
                 .mapToLong(file -> file.listed().file().recordCount())
                 .sum();
+        // The guess only has to put a table that is too long to list on the probing side of a join.
+        int guessedMultiple = listed.isWhole() ? 1 : 100;
+        streams.expect((long) files.size() * guessedMultiple);
         sandbox.declare(Stream.newBuilder()
                 .setId(listed.scan().id())
-                // It only has to put a table that is too long to list on the probing side of a join.
-                .setEstimatedRows(listed.isWhole() ? rows : 100 * rows)
+                .setEstimatedRows(rows * guessedMultiple)
                 .setMaxThreads(streams.threadsFor(
                         files.stream().mapToLong(TableFile::sizeBytes).max().orElse(0)))
                 .build());

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Feeds the child the tables that are not held whole, a batch of files at a time. */
 final class Streams implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
+    private static final double MOST_PROGRESS = 0.99;
     private static final int MAX_BATCH_FILES = 64;
     private static final long MAX_BATCH_BYTES = 32 << 20;
 
@@ -29,6 +31,8 @@ final class Streams implements AutoCloseable {
     private final IntFunction<Scan> scans;
     private final long roomBytes;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final AtomicLong expectedFiles = new AtomicLong();
+    private final AtomicLong servedFiles = new AtomicLong();
     private final Map<Long, Cursor> passes = new ConcurrentHashMap<>();
     private final Map<Long, Inputs.Hold> batches = new ConcurrentHashMap<>();
 
@@ -47,6 +51,18 @@ final class Streams implements AutoCloseable {
                 roomBytes / Math.max(largestFileBytes, batchBytes()),
                 1,
                 sandbox.limits().threads());
+    }
+
+    /** Adds to what is expected to be streamed. */
+    void expect(long files) {
+        expectedFiles.addAndGet(files);
+    }
+
+    /** Roughly how much has been streamed; it cannot know how often a table will be scanned. Negative with no stream. */
+    double progress() {
+        return expectedFiles.get() == 0
+                ? -1
+                : Math.min(MOST_PROGRESS, (double) servedFiles.get() / expectedFiles.get());
     }
 
     @Override
@@ -89,6 +105,7 @@ final class Streams implements AutoCloseable {
             }
             Inputs.Hold hold = inputs.holdInPassing(cursor.scan.table(), ScanTask.files(tasks));
             batches.put(id, hold);
+            servedFiles.addAndGet(tasks.size());
             sandbox.answer(id, ReadQuery.of(cursor.scan.table(), cursor.scan.withPlaces(), tasks, hold.fetch()));
         } catch (RequestException failed) {
             // Through DuckDB, the kind of failure would be lost.

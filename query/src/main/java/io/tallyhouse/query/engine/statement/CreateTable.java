@@ -56,7 +56,7 @@ final class CreateTable {
     private static Change.Builder create(Session session, Name name, NewTable wanted, String query) {
         Redefinition staged = Redefinition.stage(session.tenant(), session.spelling(name, false), wanted);
         session.load(query);
-        return staged.commit(session.writer().write(query, staged.destination()));
+        return staged.commit(session.writer().write(query, staged.destination()), false);
     }
 
     private static Plan replace(Session session, PinnedTable table, NewTable wanted, Optional<String> query) {

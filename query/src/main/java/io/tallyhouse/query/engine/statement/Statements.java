@@ -3,7 +3,10 @@ package io.tallyhouse.query.engine.statement;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Tells what kind a statement is, and has it planned. */
 public final class Statements {
@@ -67,6 +70,9 @@ public final class Statements {
             throw tokens.unexpected("a query, or INSERT, UPDATE, DELETE, MERGE, TRUNCATE, CREATE, ALTER, DROP or SHOW");
         }
         String bound = session.bind(text);
+        if (prefix.isEmpty()) {
+            bound = withExportableTypes(session, bound);
+        }
         if (!session.statement().describeOnly()) {
             session.load(bound);
             return prefix + bound;
@@ -74,6 +80,20 @@ public final class Statements {
         return prefix.isEmpty()
                 ? "FROM (%s) LIMIT 0".formatted(bound)
                 : "SELECT '' AS explain_key, '' AS explain_value LIMIT 0";
+    }
+
+    private static String withExportableTypes(Session session, String bound) {
+        List<Session.Column> columns = session.columns(bound);
+        if (columns.stream().allMatch(column -> SqlTypes.survivesArrow(column.type()))) {
+            return bound;
+        }
+        List<String> selected = new ArrayList<>();
+        for (Session.Column column : columns) {
+            String value = "#" + (selected.size() + 1);
+            selected.add((SqlTypes.survivesArrow(column.type()) ? value : value + "::VARCHAR") + " AS "
+                    + Sql.name(column.name()));
+        }
+        return "SELECT %s FROM (%s)".formatted(String.join(", ", selected), bound);
     }
 
     private static Plan changeRows(Session session, String with, Tokens tokens) {

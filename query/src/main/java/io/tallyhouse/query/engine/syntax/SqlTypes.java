@@ -4,11 +4,15 @@ import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Translates between a table's types and DuckDB's. */
 public final class SqlTypes {
+    private static final Pattern LOST_IN_ARROW =
+            Pattern.compile("\\b(UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY|ENUM|UNION)(?=[,()\\[]|$)");
+
     private int lastId;
 
     /** One instance gives every field that it reads an id of its own. */
@@ -34,6 +38,11 @@ public final class SqlTypes {
                     default -> throw Failure.UNSUPPORTED.because("SQL has no type for " + type);
                 };
         };
+    }
+
+    /** DuckDB exports the others as other values, as opaque bytes, or in forms that few readers take. */
+    public static boolean survivesArrow(String described) {
+        return !LOST_IN_ARROW.matcher(described).find();
     }
 
     /** @param described a type as DuckDB's DESCRIBE spells it */

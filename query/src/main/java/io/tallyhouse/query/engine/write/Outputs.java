@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.write;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.HadoopClasses;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.model.Failure;
@@ -20,16 +19,13 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsConfig;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.parquet.ParquetUtil;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** Has the child write a query's rows to its own disk, then describes the files and uploads them. */
 record Outputs(Sandbox sandbox, Destination destination) {
     private static final int MAX_FILES = 10_000;
-    private static final int UPLOADS_AT_ONCE = 4;
-
-    private record Output(String path, StructLike partition) {}
+    private static final int UPLOADS_AT_ONCE = 8;
 
     List<DataFile> write(String query, Storage storage) {
         Partitioning partitioning = new Partitioning(destination.spec());
@@ -37,30 +33,24 @@ record Outputs(Sandbox sandbox, Destination destination) {
         if (keys.stream().anyMatch(key -> key.contains("murmur3"))) {
             sandbox.run(Murmur3.MACROS.toArray(String[]::new));
         }
-        List<Output> outputs = new ArrayList<>();
+        List<String> paths = new ArrayList<>();
         for (String path : copy(query, keys, Sandbox.OUTPUTS)) {
-            String rows = "read_parquet(%s, hive_partitioning = false)".formatted(Sql.string(path));
-            JsonNode first = Sql.json(
-                    keys.isEmpty()
-                            ? ""
-                            : sandbox.run(
-                                    "SELECT to_json(%s) FROM %s LIMIT 1".formatted(partitioning.sourceValues(), rows)));
-            StructLike partition = partitioning.partition(first);
             // DuckDB cannot both partition rows and limit the files' size.
-            boolean isTooLarge =
-                    !keys.isEmpty() && sandbox.resolve(path).toFile().length() > 4 * CopyStatement.TARGET_FILE_BYTES;
-            (isTooLarge ? split(path, rows) : List.of(path)).forEach(part -> outputs.add(new Output(part, partition)));
+            if (keys.isEmpty() || sandbox.resolve(path).toFile().length() <= 4 * CopyStatement.TARGET_FILE_BYTES) {
+                paths.add(path);
+            } else {
+                paths.addAll(copy("FROM " + rowsOf(path), List.of(), path + ".parts"));
+                var _ = sandbox.resolve(path).toFile().delete();
+            }
         }
         HadoopClasses.initialize();
-        return Parallel.map(outputs, UPLOADS_AT_ONCE, output -> upload(output, storage)).stream()
+        return Parallel.map(paths, UPLOADS_AT_ONCE, path -> upload(path, partitioning, storage)).stream()
                 .flatMap(Optional::stream)
                 .toList();
     }
 
-    private List<String> split(String path, String rows) {
-        List<String> parts = copy("FROM " + rows, List.of(), path + ".parts");
-        var _ = sandbox.resolve(path).toFile().delete();
-        return parts;
+    private static String rowsOf(String path) {
+        return "read_parquet(%s, hive_partitioning = false)".formatted(Sql.string(path));
     }
 
     private List<String> copy(String query, List<String> keys, String directory) {
@@ -85,8 +75,8 @@ record Outputs(Sandbox sandbox, Destination destination) {
         }
     }
 
-    private Optional<DataFile> upload(Output output, Storage storage) throws IOException {
-        Path local = sandbox.resolve(output.path());
+    private Optional<DataFile> upload(String path, Partitioning partitioning, Storage storage) throws IOException {
+        Path local = sandbox.resolve(path);
         Metrics metrics = ParquetUtil.fileMetrics(
                 org.apache.iceberg.Files.localInput(local.toFile()),
                 MetricsConfig.from(destination.properties(), destination.schema(), null));
@@ -100,7 +90,10 @@ record Outputs(Sandbox sandbox, Destination destination) {
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(Files.size(local))
                 .withMetrics(metrics);
-        return Optional.of(
-                (destination.spec().fields().isEmpty() ? file : file.withPartition(output.partition())).build());
+        if (!destination.spec().fields().isEmpty()) {
+            String firstRow = "SELECT to_json(%s) FROM %s LIMIT 1".formatted(partitioning.sourceValues(), rowsOf(path));
+            file.withPartition(partitioning.partition(Sql.json(sandbox.runAside(firstRow))));
+        }
+        return Optional.of(file.build());
     }
 }

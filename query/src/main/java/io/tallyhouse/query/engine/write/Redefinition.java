@@ -13,8 +13,10 @@ import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -63,8 +65,12 @@ public final class Redefinition {
         return draft.base().lastSequenceNumber();
     }
 
-    /** Call it once. */
-    public Change.Builder commit(List<DataFile> files) {
+    /**
+     * Call it once.
+     *
+     * @param onlyOverBase whether a commit that lands first makes this one fail; otherwise this one discards its rows
+     */
+    public Change.Builder commit(List<DataFile> files, boolean onlyOverBase) {
         AppendFiles append = draft.table().newFastAppend();
         files.forEach(append::appendFile);
         append.commit();
@@ -73,9 +79,15 @@ public final class Redefinition {
         if (creates) {
             updates.addFirst(new MetadataUpdate.AssignUUID(draft.base().uuid()));
         }
-        var requirements = creates
-                ? UpdateRequirements.forCreateTable(updates)
-                : UpdateRequirements.forReplaceTable(draft.base(), updates);
+        List<UpdateRequirement> requirements = new ArrayList<>(
+                creates
+                        ? UpdateRequirements.forCreateTable(updates)
+                        : UpdateRequirements.forReplaceTable(draft.base(), updates));
+        if (onlyOverBase) {
+            Snapshot head = draft.base().currentSnapshot();
+            requirements.add(new UpdateRequirement.AssertRefSnapshotID(
+                    SnapshotRef.MAIN_BRANCH, head == null ? null : head.snapshotId()));
+        }
         return Changes.post(tenant.route(name), new UpdateTableRequest(requirements, updates))
                 .setRows(TableWriter.rowsIn(files));
     }

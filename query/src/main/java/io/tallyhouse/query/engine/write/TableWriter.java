@@ -85,7 +85,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
                     || (readsItself && now.baseSnapshotId() != table.snapshotId())) {
                 throw Failure.CONFLICT.because(table.name() + " changed while its replacement was being made");
             }
-            return now.commit(files).build();
+            return now.commit(files, readsItself).build();
         };
     }
 
