@@ -113,6 +113,27 @@ class FailoverTest {
     }
 
     @Test
+    void aFollowerWhoseRowsHangStillAcknowledges() {
+        cluster.propose("a", "x");
+        cluster.node("b").platform.applies.shut();
+        cluster.network.isolate("c");
+        cluster.fill("a", 20);
+
+        assertThat(cluster.read("a").number()).isEqualTo(21);
+    }
+
+    @Test
+    void aLeaderWhoseRowsHangServesNoReadWithoutTheEntryAndIsReplaced() {
+        cluster.propose("a", "x");
+        cluster.node("a").platform.applies.shut();
+
+        assertThat(ReplicationTest.failureOf(cluster.node("a").groups().propose(TestCluster.GROUP, COMMAND)))
+                .isEqualTo(Failure.UNKNOWN);
+        assertThat(cluster.awaitCount("a")).isEqualTo(2);
+        assertThat(cluster.node("a").groups().ledHere()).doesNotContain(TestCluster.GROUP);
+    }
+
+    @Test
     void aFullQueueRefusesAtOnce() {
         cluster.node("a").pause();
         ByteString large = ByteString.copyFrom(new byte[1 << 20]);

@@ -15,6 +15,7 @@ import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.store.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +92,21 @@ final class CommitRulesTest {
                 Failure.INVALID,
                 "different request",
                 () -> table.commit(commit.setKeys(0, key("k").toBuilder().setFingerprint(2))));
+    }
+
+    @Test
+    void timeOrderedKeysAreKnownInWhateverOrderTheyCame() {
+        long nowMs = table.memory.groups().clock().millis();
+        List<Commit.Builder> commits = new ArrayList<>();
+        for (int offsetMs : new int[] {0, 5, 5, -5, 3, 6}) {
+            UUID key = new UUID((nowMs + offsetMs) << 16 | 0x7000, 1L << 63 | commits.size());
+            commits.add(
+                    Commit.newBuilder().addKeys(key(key.toString())).addSnapshots(draft(Operation.APPEND, List.of())));
+            table.commit(commits.getLast());
+            for (int earlier = 0; earlier < commits.size(); earlier++) {
+                assertThat(table.commit(commits.get(earlier))).isEqualTo(earlier + 1);
+            }
+        }
     }
 
     @Test
