@@ -88,12 +88,16 @@ At first every client roamed between the nodes. During a pause of 3.8 s only 3 c
 client soon picked the paused node and waited. A stale read would have had nothing to miss. Now each node has clients that
 never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.
 
-## Left open
+## Two puzzles from seed 5
 
-- In seed 5 the cluster once took about 90 s to count as fully redundant after one `kill -9` under load, where 10 to 30 s was
-  usual. Commits went on meanwhile. We did not find which backlog was slow.
-- The same run twice logged that no node had a copy of an object that one wanted. We take this for a refill racing with
-  collection, since every read succeeded and the audit was clean, but did not prove it.
+- **90 s to count as fully redundant after one `kill -9`.** We ran the seed again, printing what the wait was for, and got
+  94 s after a one-way cut. The last fault had nothing to do with it: the node was still fetching the objects of a disk that
+  had been emptied three faults earlier. It fetched 32 at a time, each with a round trip and a sync, which at a load average
+  of 200 came to about 300 a second, of 36,000. Small objects now come up to 256 to a message and a sync. The first run's
+  logs are gone, so we infer that it had the same cause.
+- **No node had a copy of an object that one wanted.** The others drop a deleted object's bytes at once, and its tombstone
+  reaches a node that missed it later. `RepairTest` now holds the tombstone back and shows the failed fetches. A refill
+  that fails asks whether the object still exists before it complains.
 
 ## Power loss on separate machines
 

@@ -8,6 +8,8 @@
   </appender>
   <logger name="org.apache.hadoop" level="ERROR"/>
   <logger name="io.microraft" level="ERROR"/>
+  <!-- Only ever says that a request outlived its stopping server. -->
+  <logger name="io.netty.util.concurrent.DefaultPromise.rejectedExecution" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -11,6 +11,7 @@ import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.transport.Transport;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,9 +92,10 @@ public final class ClusterService implements Cluster, AutoCloseable {
         }
     }
 
-    /** Until this is called, the node tells the others that it is not fit. */
-    public void attach(LocalParts local) {
+    /** Until this is called, and once its result is closed, the node tells the others that it is not fit. */
+    public Closeable attach(LocalParts local) {
         parts = Optional.of(local);
+        return () -> parts = Optional.empty();
     }
 
     @Override

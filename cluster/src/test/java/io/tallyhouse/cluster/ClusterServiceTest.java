@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.cluster.wire.StoredMap;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.ReplicationService;
@@ -171,6 +174,18 @@ class ClusterServiceTest {
                 .hasMessageContaining("no node n9");
         assertThatThrownBy(() -> admin.setShardCount(5)).hasMessageContaining("none can be removed");
         assertThat(clusters.get("n2").latestMap().version()).isOne();
+    }
+
+    @Test
+    void aMapInAnUnknownFormatIsRefusedAndLeftAlone() throws Exception {
+        ByteString map = StoredMap.newBuilder().setFormatVersion(99).build().toByteString();
+        byte[] stored =
+                Bytes.concat(Hashing.crc32c().hashBytes(map.toByteArray()).asBytes(), map.toByteArray());
+        Path file = directory.resolve("n1/cluster/map");
+        DurableFiles.replace(file, stored);
+
+        assertThatThrownBy(() -> start("n1")).hasMessageContaining("has format 99");
+        assertThat(file).hasBinaryContent(stored);
     }
 
     @Test

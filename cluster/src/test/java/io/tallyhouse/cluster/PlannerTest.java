@@ -103,6 +103,7 @@ class PlannerTest {
         assertThat(topology.isEmptied("n2")).isTrue();
 
         down.clear();
+        rounds(1);
         settle();
         assertThat(spread(topology.placementGroups(), Assignment::members)).isLessThanOrEqualTo(1);
     }
@@ -200,8 +201,11 @@ class PlannerTest {
     }
 
     private void settle() {
-        rounds(200);
-        assertThat(planner.isSettled(topology)).isTrue();
+        rounds(1);
+        for (int round = 0; !planner.isSettled(topology); round++) {
+            assertThat(round).isLessThan(200);
+            rounds(1);
+        }
     }
 
     private void rounds(int count) {

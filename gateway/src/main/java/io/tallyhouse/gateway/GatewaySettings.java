@@ -29,8 +29,13 @@ public final class GatewaySettings {
             "A load balancer in front of the nodes' S3 ports, which clients are then given in place of those.",
             text -> Optional.of(text).filter(given -> !given.isEmpty()).map(GatewaySettings::origin));
 
-    public static final List<Setting<?>> ALL =
-            List.of(BALANCED_S3_URL, MAX_BODY_BYTES, BUFFER_BYTES, IDLE, MAX_CONNECTIONS, TOKEN_LIFETIME);
+    public static final Setting<Duration> BALANCER_NOTICE = Setting.millis(
+            "balancer.notice-ms",
+            3_000,
+            "With a load balancer, how long a stopping node fails its health check while it still serves.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            BALANCER_NOTICE, BALANCED_S3_URL, MAX_BODY_BYTES, BUFFER_BYTES, IDLE, MAX_CONNECTIONS, TOKEN_LIFETIME);
 
     private GatewaySettings() {}
 

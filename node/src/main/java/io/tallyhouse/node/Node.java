@@ -1,6 +1,7 @@
 package io.tallyhouse.node;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Limit;
@@ -71,6 +72,7 @@ final class Node implements AutoCloseable {
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
 
     private final CountDownLatch removed = new CountDownLatch(1);
+    private volatile boolean stopping;
 
     Node(NodeConfig config) {
         this.config = config;
@@ -114,6 +116,9 @@ final class Node implements AutoCloseable {
         StoreService store =
                 own(StoreService.start(directory.part("store"), transport, cluster, settings, clock, metrics));
         serve(cluster, replication.groups(), store, transport, secrets);
+        if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
+            started.register(this::giveNotice);
+        }
         if (vouched) {
             cluster.vouch();
         }
@@ -183,7 +188,7 @@ final class Node implements AutoCloseable {
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
         Queries queries = new Queries(new QueryLedger(groups), objects, clock, settings);
         NodeQueries sql = own(new NodeQueries(config, security));
-        cluster.attach(new NodeParts(store, queries::runningHere, metrics, config.directory()));
+        own(cluster.attach(new NodeParts(store, queries::runningHere, metrics, config)));
         Backend backend = new Backend(
                 catalog,
                 home,
@@ -214,12 +219,19 @@ final class Node implements AutoCloseable {
     }
 
     private boolean isReady(ClusterService cluster, StoreService store) {
-        return store.isCaughtUp()
+        return !stopping
+                && store.isCaughtUp()
                 && clock.isSettled()
                 && cluster.map()
                         .node(config.self().id())
                         .filter(ClusterNode::isActive)
                         .isPresent();
+    }
+
+    /** Lets a load balancer turn away before the ports close, so that it sends no request that would be cut short. */
+    private void giveNotice() {
+        stopping = true;
+        Uninterruptibles.sleepUninterruptibly(settings.get(GatewaySettings.BALANCER_NOTICE));
     }
 
     /** The configuration wins over the map, so that nodes that have all moved can still find each other. */

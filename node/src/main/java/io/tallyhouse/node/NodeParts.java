@@ -3,15 +3,17 @@ package io.tallyhouse.node;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.cluster.LocalParts;
+import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
-import java.nio.file.Path;
+import io.tallyhouse.store.StoreSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
 
 /** What the rest of a node tells the cluster. */
-record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics, Path disk) implements LocalParts {
+record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics, NodeConfig config)
+        implements LocalParts {
     /** Of a metric with several tags, the worst is given. */
     private static final List<String> FIGURES = List.of(
             "replication.groups.waiting",
@@ -29,7 +31,9 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
 
     @Override
     public boolean isFit() {
-        return store.isCaughtUp() && store.hasRoom();
+        return store.isCaughtUp()
+                && store.isWritable()
+                && freeBytes() >= config.settings().get(StoreSettings.RESERVED_BYTES);
     }
 
     @Override
@@ -45,7 +49,7 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
     @Override
     public Map<String, Double> figures() {
         Map<String, Double> figures = new HashMap<>();
-        figures.put("disk.free.bytes", (double) disk.toFile().getUsableSpace());
+        figures.put("disk.free.bytes", (double) freeBytes());
         metrics.forEachMeter(meter -> {
             if (meter instanceof Gauge gauge && FIGURES.contains(meter.getId().getName())) {
                 figures.merge(meter.getId().getName(), gauge.value(), Math::max);
@@ -58,5 +62,9 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
     @Override
     public void vouch() {
         store.vouch();
+    }
+
+    private long freeBytes() {
+        return config.directory().toFile().getUsableSpace();
     }
 }

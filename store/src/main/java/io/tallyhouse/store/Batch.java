@@ -11,6 +11,7 @@ import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Tenures;
 import io.tallyhouse.store.format.Vote;
+import io.tallyhouse.store.format.Write;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,6 +103,12 @@ final class Batch {
         row.getVoteBuilder().setHeld(intact);
         replace(key, old, row);
         return true;
+    }
+
+    /** Gives a row the bytes of {@code write}. False if it no longer wants them, or they are an upload that has gone. */
+    boolean refill(String key, Write write, Payload payload) {
+        Vote vote = row(key).getVote();
+        return Tally.isFor(vote, write.getId()) && !vote.getHeld() && relocate(key, payload, true);
     }
 
     /** Notes that a copy is damaged, or is gone altogether, unless the row has moved on from {@code location}. */

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /** One node's data directory, open. */
 record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWriter writer, Closer resources)
         implements Closeable {
-    private static final String FORMAT = "tallyhouse-store 2";
+    private static final String FORMAT = "tallyhouse-store 1";
 
     /** A directory that cannot be proved current is recorded as recovering before anything else is written. */
     static Disk open(Path directory, Coordinator coordinator, Settings settings) {

@@ -82,8 +82,8 @@ final class Holder {
         return recovery.isCaughtUp();
     }
 
-    boolean hasRoom() {
-        return !disk.space().isFull() && !disk.writer().isFailing();
+    boolean isWritable() {
+        return !disk.writer().isFailing();
     }
 
     Map<Integer, Long> completeGroups() {

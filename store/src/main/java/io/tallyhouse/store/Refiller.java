@@ -1,11 +1,13 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.Vote;
 import io.tallyhouse.store.format.Write;
 import java.io.Closeable;
@@ -13,6 +15,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +32,7 @@ final class Refiller implements Closeable {
     private final Coordinator coordinator;
     private final RateLimiter bytesPerSecond;
     private final Counter repaired;
+    private final Counter unreadable;
     private final Map<String, CompletableFuture<Void>> underWay = new HashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("store-refill-", 0).daemon().factory());
@@ -38,6 +42,7 @@ final class Refiller implements Closeable {
         this.coordinator = coordinator;
         this.bytesPerSecond = RateLimiter.create((double) bytesPerSecond);
         this.repaired = meters.counter("store.copies.repaired");
+        this.unreadable = meters.counter("store.copies.unreadable");
     }
 
     /** For a check that is waiting, so it is not throttled. */
@@ -51,9 +56,14 @@ final class Refiller implements Closeable {
         List<Index.Wanted> page = disk.index().wanted(null, Placement.BATCH_KEYS);
         while (!page.isEmpty() && !threads.isShutdown()) {
             disk.space().requireRoom();
-            Concurrently.forEach(page, BACKGROUND_COPIES, wanted -> {
+            List<String> keys = Lists.transform(page, Index.Wanted::key);
+            new BulkRefill(disk, coordinator, bytesPerSecond, repaired).fetch(keys);
+            List<String> left = keys.stream()
+                    .filter(key -> disk.index().row(key).hasWantedSinceMs())
+                    .toList();
+            Concurrently.forEach(left, BACKGROUND_COPIES, key -> {
                 try {
-                    Futures.await(start(wanted.key(), true));
+                    Futures.await(start(key, true));
                 } catch (RuntimeException problem) {
                     failure.set(problem);
                 }
@@ -92,7 +102,7 @@ final class Refiller implements Closeable {
         try {
             Vote vote = disk.index().row(key).getVote();
             if (vote.hasWrite() && !vote.getHeld()) {
-                fetch(key, vote.getWrite(), throttled);
+                fetchUnlessDeleted(key, vote.getWrite(), throttled);
             }
         } finally {
             synchronized (this) {
@@ -101,8 +111,20 @@ final class Refiller implements Closeable {
         }
     }
 
-    private void fetch(String key, Write write, boolean throttled) {
+    /** The others drop a deleted object's bytes at once, and its tombstone may be yet to come here. */
+    private void fetchUnlessDeleted(String key, Write write, boolean throttled) {
         disk.space().requireRoom();
+        try {
+            fetch(key, write, throttled);
+        } catch (RequestException failure) {
+            if (!throttled || new Checker(coordinator).decided(List.of(key)).contains(Optional.of(write))) {
+                unreadable.increment();
+                throw failure;
+            }
+        }
+    }
+
+    private void fetch(String key, Write write, boolean throttled) {
         InputStream content = ObjectStream.whole(key, write, read -> {
             ByteString blocks = coordinator.reader().fetch(read);
             if (throttled) {
@@ -118,10 +140,7 @@ final class Refiller implements Closeable {
                 throw new IllegalStateException("the copies of " + key + " do not match its SHA-256");
             }
             disk.writer().commit(batch -> {
-                Vote vote = batch.row(key).getVote();
-                if (Tally.isFor(vote, write.getId())
-                        && !vote.getHeld()
-                        && batch.relocate(key, staged.payload(), true)) {
+                if (batch.refill(key, write, staged.payload())) {
                     repaired.increment();
                 }
             });

@@ -1,11 +1,14 @@
 package io.tallyhouse.store;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.Append;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Feed;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Read;
+import io.tallyhouse.store.format.Reads;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
@@ -56,6 +59,7 @@ record Requests(
                     return indexThreads.run(request.getSerializedSize(), () -> scan(request.getScan()));
                 });
             case READ -> fileThreads.run(Blocks.BLOCK_BYTES, () -> read(request.getRead()));
+            case READS -> fileThreads.run(Blocks.CHUNK_BYTES, () -> readAll(request.getReads()));
             case APPEND -> fileThreads.run(request.getSerializedSize(), () -> append(request.getAppend()));
             case DISCARD_UPLOAD -> {
                 disk.files().discard(request.getDiscardUpload());
@@ -104,6 +108,18 @@ record Requests(
 
     private Response read(Read read) {
         return Response.newBuilder().setBlocks(copies.readVerified(read)).build();
+    }
+
+    private Response readAll(Reads reads) {
+        Response.Builder response = Response.newBuilder();
+        for (Read read : reads.getReadsList()) {
+            try {
+                response.addCopies(copies.readVerified(read));
+            } catch (RequestException noCopy) {
+                response.addCopies(ByteString.EMPTY);
+            }
+        }
+        return response.build();
     }
 
     private Response append(Append append) {

@@ -49,9 +49,9 @@ public final class StoreService implements AutoCloseable {
         return holder == null || holder.isCaughtUp();
     }
 
-    /** Whether more objects can be moved here. */
-    public boolean hasRoom() {
-        return holder == null || holder.hasRoom();
+    /** False while this node's writes fail. */
+    public boolean isWritable() {
+        return holder == null || holder.isWritable();
     }
 
     /** By moving placement group: the epoch in which this node has all of its rows and bytes. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.format.Request;
+import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -14,6 +15,24 @@ import org.junit.jupiter.api.Test;
 
 /** Counts what requests send. */
 class CostTest extends ThreeNodeTest {
+    @Test
+    void smallObjectsAreRefilledManyToAMessage() throws IOException {
+        putMany("a", "small/", 1_000);
+        cluster.awaitRepaired();
+        cluster.stop("c");
+        cluster.wipe("c");
+        Queue<Request> sent = new ConcurrentLinkedQueue<>();
+        cluster.refuse((_, request) -> !sent.add(request));
+
+        cluster.start("c");
+        cluster.awaitRepaired();
+
+        assertThat(cluster.metric("c", "store.copies.repaired")).isEqualTo(1_000);
+        assertThat(sent)
+                .filteredOn(request -> request.hasRead() || request.hasReads())
+                .hasSizeLessThan(10);
+    }
+
     private final Queue<Request> sent = new ConcurrentLinkedQueue<>();
 
     @Test

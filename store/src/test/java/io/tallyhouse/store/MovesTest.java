@@ -67,7 +67,7 @@ class MovesTest {
     @Test
     void aMoveEndsOnlyWhenTheNewcomerHasTheBytes() {
         putSome("first");
-        cluster.refuse((_, request) -> request.hasRead());
+        cluster.refuse((_, request) -> request.hasRead() || request.hasReads());
         cluster.beginMove("c", "d");
         cluster.tellAll();
         eventually(() -> assertThat(cluster.metric("d", "store.copies.wanted")).isEqualTo(OBJECTS));

@@ -51,6 +51,25 @@ class RepairTest extends ThreeNodeTest {
     }
 
     @Test
+    void aWantedCopyThatWasDeletedMeanwhileIsNotReportedAsLost() {
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "key", bytes(1, 100));
+        cluster.refuse((_, request) -> request.hasRead() || request.hasReads());
+        cluster.start("c");
+        eventually(
+                () -> assertThat(cluster.metric("c", "store.copies.unreadable")).isPositive());
+
+        cluster.stop("c");
+        cluster.via("a").deleteAll(List.of(object.version()));
+        Queue<Request> sent = new ConcurrentLinkedQueue<>();
+        cluster.refuse((_, request) -> sent.add(request) && request.hasFeed());
+        cluster.start("c");
+
+        eventually(() -> assertThat(sent).filteredOn(Request::hasRead).hasSizeGreaterThan(10));
+        assertThat(cluster.metric("c", "store.copies.unreadable")).isZero();
+    }
+
+    @Test
     void aNodeIsRepairedFromOnePartnerWhileTheOtherIsDead() throws IOException {
         cluster.stop("c");
         List<StoredObject> missed = putMany("a", "missed/", 100);

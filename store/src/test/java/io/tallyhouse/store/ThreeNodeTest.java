@@ -55,7 +55,7 @@ abstract class ThreeNodeTest {
 
     /** Reads with every other node's copies out of reach. */
     byte[] readOwnCopy(String node, StoredObject object) throws IOException {
-        cluster.refuse((_, request) -> request.hasRead());
+        cluster.refuse((_, request) -> request.hasRead() || request.hasReads());
         try {
             return cluster.read(node, object);
         } finally {

@@ -47,7 +47,8 @@ public final class Paging {
     }
 
     public Paging(ClusterSecret secret) {
-        signer = Hashing.hmacSha256(secret.keyFor("page tokens"));
+        // With the version in the key, a token of another format fails its signature.
+        signer = Hashing.hmacSha256(secret.keyFor("page tokens, format 1"));
     }
 
     static int pageSize(Request request) {

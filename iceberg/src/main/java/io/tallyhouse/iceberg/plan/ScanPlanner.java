@@ -47,6 +47,7 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Plans scans from the catalog's rows, a page at a time, so that a client need read no manifest. */
 public final class ScanPlanner {
+    private static final int TASK_FORMAT_VERSION = 1;
     private static final int PAGE_FILES = 1000;
     private static final int MAX_FILTER_CHARS = 64 << 10;
     private static final int MAX_PAGE_BYTES = 4 << 20;
@@ -111,6 +112,9 @@ public final class ScanPlanner {
         } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
             throw Failure.INVALID.because("the plan-task is not one that a plan returned");
         }
+        if (task.getFormatVersion() != TASK_FORMAT_VERSION) {
+            throw Failure.INVALID.because("the plan-task is not one that a plan of this release returned");
+        }
         TableId table = tables.apply(task.getTableUuid())
                 .orElseThrow(() -> Failure.NOT_FOUND.because("the plan-task does not exist"));
         // The client could have changed it, and it is copied into the reply.
@@ -129,6 +133,7 @@ public final class ScanPlanner {
                 request.caseSensitive() ? schema.findField(name) : schema.caseInsensitiveFindField(name),
                 "no column " + name);
         return PlanTask.newBuilder()
+                .setFormatVersion(TASK_FORMAT_VERSION)
                 .setResidualJson(bounded(ExpressionParser.toJson(filter)))
                 .setFilterJson(ExpressionParser.toJson(ScanFilters.forPruning(filter, columns, current)))
                 .addAllStatisticsFieldIds(Objects.requireNonNullElse(request.statsFields(), List.<String>of()).stream()

@@ -1,0 +1,139 @@
+package io.tallyhouse.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each release leaves a small data directory here, which every later one must open. See docs/formats.md. */
+class ReleasedDataIT {
+    private static final Path RELEASES = Path.of("src/test/releases");
+    private static final TableIdentifier EVENTS = TableIdentifier.of(Events.NAMESPACE, "events");
+    private static final String TENANT_FILE = "tenant.txt";
+    /** It does not compress, so its object is too large for a pack. */
+    private static final String LONG_NAME = new BigInteger(Byte.SIZE * 270_000, new Random(1)).toString(16);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(1)
+            .with("cluster.shards", 2)
+            .with("cluster.placement-groups", 4)
+            .with("cluster.secret", "the secret of the test data directories, and of nothing else");
+
+    static List<Path> releases() throws IOException {
+        try (Stream<Path> archives = Files.list(RELEASES)) {
+            return archives.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aReleasesDirectoryServesWhatItHeldAndTakesMore(Path archive) throws Exception {
+        TestNode node = cluster.nodes().getFirst();
+        node.powerOff();
+        node.wipeDisk();
+        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+            copy(zip.getPath("/"), node.disk());
+        }
+        cluster.restartAndSettle();
+
+        List<String> saved = Files.readAllLines(node.disk().resolve(TENANT_FILE));
+        Tenant tenant = cluster.client().tenant(new TenantCredentials(saved.get(0), saved.get(1), saved.get(2)));
+        assertThat(tenant.tables(Events.NAMESPACE)).containsExactly(EVENTS);
+        Table table = tenant.table(EVENTS);
+        assertThat(table.schema().findField("country")).isNotNull();
+        assertThat(table.load().currentSnapshot().sequenceNumber()).isEqualTo(4);
+        assertThat(names(table.pin())).containsOnly(Map.entry(3L, LONG_NAME), Map.entry(4L, "event 4"));
+        assertThat(names(table.pin(table.tags().list().get("first")))).containsOnlyKeys(1L, 2L);
+        assertThat(table.events().post("{\"id\": 5}").snapshotId()).isEqualTo(5);
+        assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "release", matches = ".+")
+    void keepThisReleasesDirectory() throws Exception {
+        TestNode node = cluster.nodes().getFirst();
+        TenantCredentials credentials = cluster.newTenant();
+        Tenant tenant = cluster.client().tenant(credentials);
+        Table table = tenant.createTable(
+                EVENTS,
+                Events.SCHEMA,
+                PartitionSpec.builderFor(Events.SCHEMA).truncate("id", 3).build(),
+                Map.of("compaction.enabled", "false"));
+        List<DataFile> first = table.write(Events.rows(1, 2));
+        table.tags().create("first", table.commit(Commit.append(first)));
+        table.append(List.of(GenericRecord.create(Events.SCHEMA).copy("id", 3L, "name", LONG_NAME)));
+        table.load();
+        Table dropped = Events.create(tenant, "dropped");
+        dropped.append(Events.rows(9));
+        tenant.dropTable(dropped.name());
+        // What came before is flushed to the rows, and what follows is only in the logs.
+        node.stop();
+        cluster.restartAndSettle();
+        table.commit(
+                Commit.delete(List.of(), List.of(first.getFirst().location())).onBase(2));
+        table.append(Events.rows(4));
+        table.updateSchema(schema -> schema.addColumn("country", Types.StringType.get()));
+        node.kill();
+
+        Files.write(
+                node.disk().resolve(TENANT_FILE),
+                List.of(credentials.name(), credentials.clientId(), credentials.clientSecret()));
+        Path archive = Files.createDirectories(RELEASES).resolve(System.getProperty("release") + ".zip");
+        Files.deleteIfExists(archive);
+        try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
+            copy(node.disk(), zip.getPath("/"));
+        }
+    }
+
+    private static Map<Long, Object> names(Pin pin) throws IOException {
+        try (pin;
+                CloseableIterable<Record> rows = pin.rows()) {
+            return Streams.stream(rows)
+                    .collect(Collectors.toMap(row -> (Long) row.getField("id"), row -> row.getField("name")));
+        }
+    }
+
+    /** RocksDB's notes about the machine that it ran on are left out. */
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> tree = Files.walk(from)) {
+            for (Path path : tree.toList()) {
+                Path target = to.resolve(from.relativize(path).toString());
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(target);
+                } else if (!path.getFileName().toString().matches("(LOG|OPTIONS).*")) {
+                    Files.copy(path, target);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.tests.harness.Load;
+import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The runbook's commands, under load. */
+class OperatorIT {
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(3).with("cluster.shards", 3);
+
+    @Test
+    void aDeadRootGroupStopsOnlyChangesToTheClusterAndADiskCanBeVouchedForMeanwhile() throws Exception {
+        try (Load load = new Load(cluster)) {
+            await().atMost(TestCluster.PATIENCE).until(() -> run("status").exitCode() == 0);
+            run("nodes drain node1").failsWith(3, "add one first");
+
+            // A file in place of its directory keeps this one replica from opening.
+            for (TestNode node : cluster.otherThan(cluster.node("node3"))) {
+                node.stop();
+                Path root = node.disk().resolve("replicas/groups/0");
+                Files.move(root, node.disk().resolve("root"));
+                Files.createFile(root);
+                cluster.restartAndSettle();
+            }
+            load.awaitCommits(10);
+            assertThat(run("status").out()).containsPattern("root +- .* down").contains("3 of 3 shards healthy");
+            assertThat(run("shards 4 --timeout 4").exitCode()).isEqualTo(4);
+
+            cluster.node("node1").kill();
+            load.awaitCommits(5);
+            TestNode rebooted = cluster.node("node3");
+            rebooted.powerOff();
+            rebooted.start();
+            rebooted.awaitListening();
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(run("status").out())
+                            .containsPattern("node1 .* silent for")
+                            .containsPattern("node3 .* store catching up")
+                            .contains("0 of 3 shards healthy"));
+            run("nodes vouch node3").lines();
+            load.awaitCommits(10);
+            load.stopAndVerify();
+        }
+    }
+
+    private Run run(String words) {
+        return Run.of(words, "--dir", cluster.directory());
+    }
+}
