@@ -1,11 +1,14 @@
 package io.tallyhouse.catalog;
 
 import io.tallyhouse.model.Failure;
+import java.time.Duration;
 import java.util.HexFormat;
 
 /** How long request keys are kept, and how one that has been forgotten is told from a new one. */
 public final class KeyLifetimes {
     private static final String UUID_V7 = "xxxxxxxx-xxxx-7xxx-xxxx-xxxxxxxxxxxx";
+    /** A key dated later than this is kept no longer than any other, or a client could store rows for ever. */
+    private static final long MOST_AHEAD_MS = Duration.ofDays(1).toMillis();
 
     private KeyLifetimes() {}
 
@@ -26,6 +29,15 @@ public final class KeyLifetimes {
             }
         }
         return Math.max(1, HexFormat.fromHexDigitsToLong(key, 0, 8) << 16 | HexFormat.fromHexDigitsToLong(key, 9, 13));
+    }
+
+    /**
+     * How much longer a key must be kept before {@link #requireRecent} would refuse it. Log time alone cannot tell,
+     * because wall time stands still after a clock has stepped back.
+     */
+    public static long untilRefusedMs(String key, long wallTimeMs, long lifetimeMs) {
+        long aheadMs = timeMs(key) - wallTimeMs;
+        return aheadMs > MOST_AHEAD_MS || aheadMs < -lifetimeMs ? 0 : aheadMs + keptMs(lifetimeMs) + 1;
     }
 
     /** Refuses an unknown key that carries its own time, if it could have been used and forgotten since. */

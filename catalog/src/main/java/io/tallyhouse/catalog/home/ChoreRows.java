@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.ChoreId;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -35,19 +36,15 @@ final class ChoreRows {
     }
 
     /** Does the due chores that need no other shard, and leases out the rest. */
-    static HomeReply claim(LogPosition position, WritableRows rows) {
+    static HomeReply claim(long keyLifetimeMs, LogPosition position, WritableRows rows) {
         List<Chore> due = due(MAX_CLAIMED, position, rows);
         HomeReply.Builder reply = HomeReply.newBuilder().setMore(due.size() == MAX_CLAIMED);
         for (Chore chore : due) {
             finish(chore.getId(), rows);
             if (chore.hasForgetKey()) {
-                rows.delete(HomeKeys.requestKey(chore.getTenant(), chore.getForgetKey()));
+                forgetKey(chore, keyLifetimeMs, position, rows);
             } else if (!chore.hasSettle() || NameRows.isPending(chore.getSettle(), rows)) {
-                Chore leased = chore.toBuilder()
-                        .setId(chore.getId().toBuilder().setDueMs(position.logTimeMs() + LEASE_MS))
-                        .build();
-                put(leased, rows);
-                reply.addChores(leased);
+                reply.addChores(postpone(chore, LEASE_MS, position, rows));
             }
         }
         return reply.build();
@@ -56,6 +53,23 @@ final class ChoreRows {
     static HomeReply finish(ChoreId id, WritableRows rows) {
         rows.delete(HomeKeys.chore(id));
         return HomeReply.getDefaultInstance();
+    }
+
+    private static void forgetKey(Chore chore, long lifetimeMs, LogPosition position, WritableRows rows) {
+        long waitMs = KeyLifetimes.untilRefusedMs(chore.getForgetKey(), position.wallTimeMs(), lifetimeMs);
+        if (waitMs == 0) {
+            rows.delete(HomeKeys.requestKey(chore.getTenant(), chore.getForgetKey()));
+        } else {
+            postpone(chore, waitMs, position, rows);
+        }
+    }
+
+    private static Chore postpone(Chore chore, long delayMs, LogPosition position, WritableRows rows) {
+        Chore later = chore.toBuilder()
+                .setId(chore.getId().toBuilder().setDueMs(position.logTimeMs() + delayMs))
+                .build();
+        put(later, rows);
+        return later;
     }
 
     private static List<Chore> due(int limit, LogPosition position, Rows rows) {

@@ -72,7 +72,7 @@ public final class HomeMachine implements StateMachine {
                 changeNamespace(command, "drop", command.getDropNamespace(), NamespaceRows::drop, position, rows);
             case RESERVE -> NameRows.reserve(command, position, rows);
             case SETTLE -> NameRows.settle(command, position, rows);
-            case CLAIM_CHORES -> ChoreRows.claim(position, rows);
+            case CLAIM_CHORES -> ChoreRows.claim(command.getKeyLifetimeMs(), position, rows);
             case FINISH_CHORE -> ChoreRows.finish(command.getFinishChore(), rows);
             // A replica that is too old for a command must halt, not go on without it.
             case ACTION_NOT_SET -> throw new IllegalStateException("unknown home shard command");

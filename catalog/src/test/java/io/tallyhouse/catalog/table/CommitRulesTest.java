@@ -125,6 +125,24 @@ final class CommitRulesTest {
         assertRefused(Failure.EXPIRED, "too old", () -> table.commit(commit));
     }
 
+    /** As when the cluster's clock has stepped back. */
+    @Test
+    void aKeyThatLooksYoungerThanItIsStaysUntilItsAgeShows() {
+        long aheadMs =
+                table.memory.groups().clock().millis() + Duration.ofHours(3).toMillis();
+        String uuid = new UUID(aheadMs << 16 | 0x7000, 1L << 63).toString();
+        Commit.Builder commit = Commit.newBuilder().addKeys(key(uuid)).addSnapshots(draft(Operation.APPEND, List.of()));
+        table.commit(commit);
+        table.append();
+        table.memory.advance(Duration.ofHours(2));
+        table.collect();
+        assertThat(table.commit(commit)).isEqualTo(1);
+
+        table.memory.advance(Duration.ofHours(3));
+        table.collect();
+        assertRefused(Failure.EXPIRED, "too old", () -> table.commit(commit));
+    }
+
     @Test
     void positionDeletesForACompactedFileAreRefused() {
         table.append(table.data("a"), table.data("elsewhere", 2, 0, 9));

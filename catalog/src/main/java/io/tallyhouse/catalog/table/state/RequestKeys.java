@@ -1,5 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
 import io.tallyhouse.model.Failure;
@@ -48,13 +50,22 @@ final class RequestKeys {
                             .setSnapshotId(table.head().getSnapshotId())
                             .build());
             if (!listedInSnapshot) {
-                Timers.deleteRowAt(table, table.now.logTimeMs() + keptMs(table), row);
+                forgetIn(table, key.getKey(), keptMs(table));
             }
         }
     }
 
     static void forget(TableEdit table, String key) {
-        table.delete(key(table, key));
+        long waitMs = KeyLifetimes.untilRefusedMs(key, table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
+        if (waitMs == 0) {
+            table.delete(key(table, key));
+        } else {
+            forgetIn(table, key, waitMs);
+        }
+    }
+
+    private static void forgetIn(TableEdit table, String key, long waitMs) {
+        Timers.set(table, table.now.logTimeMs() + waitMs, Timers.Action.FORGET_KEY, key.getBytes(UTF_8));
     }
 
     /** A key newer than all that the table has had needs no look-up, and nearly every key is. */

@@ -11,6 +11,8 @@ final class Timers {
         END_PIN('p'),
         /** The subject is the row's key after the table's id. */
         DELETE_ROW('r'),
+        /** The subject is the request key's text. */
+        FORGET_KEY('k'),
         /** The subject is the stage's id. */
         END_STAGE('s'),
         /** The subject is the schema's id. */
@@ -74,6 +76,7 @@ final class Timers {
                 case DELETE_ROW ->
                     table.delete(
                             Key.ofTable(table.id.tenant(), table.id.serial()).add(subject));
+                case FORGET_KEY -> RequestKeys.forget(table, Key.textAt(subject, 0));
                 case END_STAGE -> Stages.discard(table, Longs.fromByteArray(subject), budget);
                 case JUDGE_SCHEMA -> Schemas.judge(table, Ints.fromByteArray(subject), 0);
                 case CHECK_VERSION -> Garbage.checkVersion(table, subject);
