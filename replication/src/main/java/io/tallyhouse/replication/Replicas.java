@@ -10,7 +10,7 @@ public interface Replicas {
     /**
      * A group as its leader sees it.
      *
-     * @param healthy every voter answers, is done recovering, and is nearly caught up
+     * @param healthy no member is still a learner, and every voter answers and has all that was committed
      * @param lagEntries by follower, how many committed entries it is not known to have
      */
     record Status(

@@ -71,6 +71,27 @@ class ComingBackTest {
         assertThat(cluster.countOn("a")).isEqualTo(20);
     }
 
+    /** The same, but B's mark shows that it has lost the commands too. */
+    @Test
+    void anEmptyDiskAndOneThatIsKnownToBeOldWaitForAnOperator() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        TestNode b = cluster.node("b");
+        cluster.node("c").crash();
+        b.pause();
+        Path oldDisk = b.copyOfDisk();
+        b.resume();
+        cluster.fill("a", 20);
+        cluster.node("a").crash();
+        cluster.node("a").wipe();
+        b.crash();
+        b.restoreDisk(oldDisk);
+        cluster.start("a", "b", "c");
+
+        assertNoLeader("c");
+        Futures.await(b.replicas().vouch(TestCluster.GROUP));
+        cluster.awaitHealthy();
+    }
+
     /** B must not back C's shorter log, nor its own. */
     @Test
     void aRecoveredReplicaBacksNoLogBelowWhatItHeard() throws IOException {

@@ -40,6 +40,8 @@ final class Segments implements Closeable {
                 files.put(start, open(start));
             }
         }
+        // A process that was killed may have named a segment and not yet synced the name.
+        Disk.sync(directory);
         if (files.isEmpty()) {
             prepareSpare();
             begin(0);

@@ -12,11 +12,13 @@ import io.tallyhouse.replication.wire.LogRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,12 +62,12 @@ public final class SharedLog implements Closeable {
         segments = new Segments(directory, Math.clamp(retainedBytes / 8, 4096, MAX_SEGMENT_BYTES));
 
         Map<Integer, GroupRecords> found = new TreeMap<>();
-        AtomicLong lastRunId = new AtomicLong();
+        SequencedSet<Long> runIds = new LinkedHashSet<>();
         long end;
         try {
             end = LogScan.scan(segments, logId, (record, position) -> {
                 if (record.hasRunId()) {
-                    lastRunId.set(record.getRunId());
+                    runIds.addLast(record.getRunId());
                 } else {
                     found.computeIfAbsent(record.getGroup(), _ -> new GroupRecords())
                             .accept(record, position);
@@ -78,9 +80,9 @@ public final class SharedLog implements Closeable {
         mark = new DiskMark(directory);
         writer = new LogWriter(end, this::store, platform.logWriter());
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
-        // The mark is the run's random id plus the synced position. It must be from this log's last run, because a copy
-        // that was written to separately can be longer and still lack records.
-        beginRun(mark.proves(lastRunId.get() + end) && !mark.proves(lastRunId.get()));
+        // The mark must be from the last run, because a copy that was written to separately can be longer and still
+        // lack records. One from an earlier run shows nothing: the last may have died before it moved the mark.
+        beginRun(!runIds.isEmpty() && isMarked(runIds.getLast(), end), isMarkedByNone(runIds, end));
         metrics.gauge("replication.log.bytes", this, SharedLog::sizeBytes);
     }
 
@@ -138,11 +140,25 @@ public final class SharedLog implements Closeable {
         }
     }
 
+    /** The mark is a run's random id plus the position that it had synced. */
+    private boolean isMarked(long run, long end) throws IOException {
+        return mark.proves(run + end) && !mark.proves(run);
+    }
+
+    private boolean isMarkedByNone(Set<Long> runs, long end) throws IOException {
+        for (long run : runs) {
+            if (isMarked(run, end)) {
+                return false;
+            }
+        }
+        return mark.proves(Long.MAX_VALUE);
+    }
+
     /** The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. */
-    private void beginRun(boolean provenCurrent) throws IOException {
+    private void beginRun(boolean provenCurrent, boolean provenOld) throws IOException {
         for (GroupLog group : groups.values()) {
             if (!provenCurrent && group.state().getIncarnation() != 0) {
-                group.update(state -> state.setRecovering(true));
+                group.update(state -> state.setRecovering(true).setKnownOld(provenOld || state.getKnownOld()));
             }
         }
         recordRun();

@@ -46,13 +46,13 @@ public final class Disk {
         }
     }
 
+    /** Also syncs the name of one that exists, since a process that was killed may have made it. */
     public static void createDirectories(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            Path parent = parent(directory);
-            createDirectories(parent);
-            Files.createDirectories(directory);
-            sync(parent);
+        if (!Files.isDirectory(parent(directory))) {
+            createDirectories(parent(directory));
         }
+        Files.createDirectories(directory);
+        sync(parent(directory));
     }
 
     public static void rename(Path from, Path to) throws IOException {

@@ -10,7 +10,6 @@ import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
-import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,8 +47,7 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
         Entry entry = Models.entry(state.log().getLogEntry(index));
         if (entry.hasChange()) {
             members = entry.getChange().getMembers();
-            removed |= entry.getChange().getKind() == MemberChange.Kind.REMOVE
-                    && entry.getChange().getMember().equals(Models.member(state.localEndpoint()));
+            removed |= Models.removes(entry, state.localEndpoint());
         }
         bytesSinceTrim += entry.getSerializedSize();
         if (index % SNAPSHOT_INTERVAL == 0 || bytesSinceTrim > KEPT_BYTES) {

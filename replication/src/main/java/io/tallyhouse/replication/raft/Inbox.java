@@ -6,10 +6,12 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.model.message.RaftMessage;
 import io.tallyhouse.replication.wire.Append;
+import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.Mismatch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gives peers' messages to MicroRaft, unless they ask for what this replica must not do. */
@@ -129,9 +131,20 @@ final class Inbox {
                 .setPreviousLogTerm(append.getPrevious().getTerm())
                 .setPreviousLogIndex(append.getPrevious().getIndex())
                 .setCommitIndex(append.getCommitIndex())
-                .setLogEntries(
-                        append.getEntriesList().stream().map(Models::logEntry).toList())
+                .setLogEntries(upToOwnRemoval(append.getEntriesList()).stream()
+                        .map(Models::logEntry)
+                        .toList())
                 .build();
+    }
+
+    /** MicroRaft stops at this member's removal, and fails on a change that follows it in the same message. */
+    private List<Entry> upToOwnRemoval(List<Entry> entries) {
+        for (int at = 0; at < entries.size(); at++) {
+            if (Models.removes(entries.get(at), node.getLocalEndpoint())) {
+                return entries.subList(0, at + 1);
+            }
+        }
+        return entries;
     }
 
     /** A full disk keeps the room that its log has left for when the group cannot do without it. */
@@ -188,6 +201,10 @@ final class Inbox {
                 || envelope.getTerm() != node.state().term()
                 || mismatch.getRefusedIndex() != follower.nextIndex()) {
             return mismatch.getRefusedIndex();
+        }
+        if (mismatch.getRetryAfter() >= follower.nextIndex() - 1) {
+            // What it refused was a request of an earlier term.
+            return 0;
         }
         follower.matchIndex(Math.min(follower.matchIndex(), mismatch.getRetryAfter()));
         follower.nextIndex(Math.min(follower.nextIndex(), mismatch.getRetryAfter() + 2));

@@ -11,12 +11,14 @@ import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
+import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,14 +146,29 @@ final class LeaderDesk {
     private CompletableFuture<Reply> change(MemberChange change) {
         Reply failed = Replies.failure(
                 Failure.UNKNOWN, "the membership change of group " + context.group() + " was not confirmed");
-        if (handover.isUnderWay()
-                || change.getMembers().getIndex() != node.getCommittedMembers().getLogIndex()) {
+        if (handover.isUnderWay() || !change.getMembers().equals(Models.members(node.getCommittedMembers()))) {
             return completedFuture(failed);
         }
-        return node.changeMembership(
-                        Models.endpoint(change.getMember()),
-                        Models.mode(change.getKind()),
-                        change.getMembers().getIndex())
+        // MicroRaft's own call refuses a third learner, and to add again a member that it started with.
+        return node.replicate(Models.operation(applied(change)))
                 .handle((_, problem) -> problem == null ? Replies.DONE : failed);
+    }
+
+    /** The change as the log holds it: with its result in place of the membership that it was planned on. */
+    private static MemberChange applied(MemberChange change) {
+        Predicate<Member> stays = Predicate.not(change.getMember()::equals);
+        Members.Builder result = Members.newBuilder()
+                .addAllVoters(change.getMembers().getVotersList().stream()
+                        .filter(stays)
+                        .toList())
+                .addAllLearners(change.getMembers().getLearnersList().stream()
+                        .filter(stays)
+                        .toList());
+        if (change.getKind() == MemberChange.Kind.ADD_LEARNER) {
+            result.addLearners(change.getMember());
+        } else if (change.getKind() == MemberChange.Kind.PROMOTE) {
+            result.addVoters(change.getMember());
+        }
+        return change.toBuilder().setMembers(result).build();
     }
 }

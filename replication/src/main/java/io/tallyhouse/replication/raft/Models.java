@@ -108,11 +108,16 @@ final class Models {
                 .build();
     }
 
+    static boolean removes(Entry entry, RaftEndpoint endpoint) {
+        return entry.getChange().getKind() == MemberChange.Kind.REMOVE
+                && entry.getChange().getMember().equals(member(endpoint));
+    }
+
     static int sizeBytes(LogEntry entry) {
         return entry.getOperation() instanceof Batch batch ? batch.getSerializedSize() : 0;
     }
 
-    static MembershipChangeMode mode(MemberChange.Kind kind) {
+    private static MembershipChangeMode mode(MemberChange.Kind kind) {
         return switch (kind) {
             case ADD_LEARNER -> MembershipChangeMode.ADD_LEARNER;
             case PROMOTE -> MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
@@ -121,7 +126,7 @@ final class Models {
         };
     }
 
-    private static UpdateRaftGroupMembersOp operation(MemberChange change) {
+    static UpdateRaftGroupMembersOp operation(MemberChange change) {
         RaftGroupMembersView result = view(change.getMembers());
         return FACTORY.createUpdateRaftGroupMembersOpBuilder()
                 .setMode(mode(change.getKind()))

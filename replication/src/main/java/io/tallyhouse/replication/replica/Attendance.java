@@ -10,12 +10,14 @@ import java.util.List;
  *
  * @param lost voters whose node answered as another incarnation, so that all they knew is gone
  * @param doubtful voters that may have forgotten something, and have not made up for it yet
+ * @param knownOld those of the doubtful whose disks are proved to be old copies
  */
-record Attendance(int voters, int silent, int lost, int doubtful) {
+record Attendance(int voters, int silent, int lost, int doubtful, int knownOld) {
     static Attendance of(List<Member> voters, List<Standing> answers) {
         int silent = 0;
         int lost = 0;
         int doubtful = 0;
+        int knownOld = 0;
         for (Member voter : voters) {
             Standing answer = answers.stream()
                     .filter(standing -> standing.getSelf().getNode().equals(voter.getNode()))
@@ -27,9 +29,10 @@ record Attendance(int voters, int silent, int lost, int doubtful) {
                 lost++;
             } else if (answer.getRecovering() || isBelowFloor(answer)) {
                 doubtful++;
+                knownOld += answer.getKnownOld() ? 1 : 0;
             }
         }
-        return new Attendance(voters.size(), silent, lost, doubtful);
+        return new Attendance(voters.size(), silent, lost, doubtful, knownOld);
     }
 
     static boolean isBelowFloor(Standing standing) {
@@ -51,6 +54,7 @@ record Attendance(int voters, int silent, int lost, int doubtful) {
      */
     boolean witnesses(int quorum) {
         int mostForgetful = commitQuorum() - 1;
-        return lost <= mostForgetful && silent + Math.min(lost + doubtful, mostForgetful) < quorum;
+        return (lost == 0 || lost + knownOld <= mostForgetful)
+                && silent + Math.min(lost + doubtful, mostForgetful) < quorum;
     }
 }

@@ -79,6 +79,8 @@ public final class LocalReplicas implements AutoCloseable {
         this.leaderTimeout = settings.get(ReplicationSettings.LEADER_TIMEOUT);
         this.wallClock = new WallClock(platform);
         this.pace = new CopyPace(settings.get(ReplicationSettings.COPY_BYTES_PER_SECOND), platform::nanoTime);
+        Disk.createDirectories(directory);
+        Disk.createDirectories(directory.resolve("groups"));
         this.log = SharedLog.open(directory.resolve("log"), settings, platform, metrics);
         this.databases = databases;
         this.disks = new FullDisks(transport, platform);
@@ -163,7 +165,7 @@ public final class LocalReplicas implements AutoCloseable {
                             if (Files.exists(directory(group))) {
                                 log.group(group).reset(ReplicaState.getDefaultInstance());
                                 log.group(group).syncNow();
-                                Disk.deleteTree(directory(group));
+                                new RowFiles(directory(group), databases).delete();
                             }
                             return true;
                         }))

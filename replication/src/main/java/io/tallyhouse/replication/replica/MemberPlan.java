@@ -19,9 +19,6 @@ import java.util.stream.Stream;
  * @param surplus which members to remove once they are
  */
 public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surplus) {
-    /** MicroRaft's limit. */
-    private static final int MAX_LEARNERS = 2;
-
     /** Makes this incarnation a voter in place of its node's others, if the node is a member at all. */
     static MemberPlan replacing(int group, Member self, Members members) {
         Predicate<Member> ownNode = member -> sameNode(member, self);
@@ -65,8 +62,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
                 || everyone(members).filter(member -> sameNode(member, learner)).count() > 1) {
             return change(MemberChange.Kind.REMOVE, learner, members);
         }
-        boolean hasRoom = members.getLearnersCount() < MAX_LEARNERS;
-        return change(hasRoom ? MemberChange.Kind.ADD_LEARNER : MemberChange.Kind.PROMOTE, successor.get(), members);
+        return change(MemberChange.Kind.ADD_LEARNER, successor.get(), members);
     }
 
     private Optional<Member> successor(Member member) {

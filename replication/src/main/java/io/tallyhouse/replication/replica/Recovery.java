@@ -63,7 +63,8 @@ final class Recovery {
         // If the last change is not known to be committed, a later leader may have undone it. But where nobody has
         // heard of a later term, it is enough to know that no such leader can have been elected.
         int earlierQuorum = term > newest.getLast().getTerm() ? before.commitQuorum() : before.electionQuorum();
-        if (!present.witnesses(present.commitQuorum()) || !before.witnesses(earlierQuorum)) {
+        if (!present.witnesses(present.commitQuorum())
+                || !(before.witnesses(earlierQuorum) || cannotBeUndone(members, earlier, all))) {
             return Optional.empty();
         }
         // Only a voter can stand for election, so a floor that only a learner reaches might never be met.
@@ -80,6 +81,17 @@ final class Recovery {
     static Verdict vouched(Standing own, List<Standing> answers) {
         List<Standing> all = everyone(own, answers);
         return new Verdict(highestTerm(all), bestLog(all.stream()), 0);
+    }
+
+    /** Whether so many of the earlier voters hold the change that no log without it can win an election. */
+    private static boolean cannotBeUndone(Members change, Members earlier, List<Standing> all) {
+        int lastTerm = newest(all).getLast().getTerm();
+        long holders = all.stream()
+                .filter(standing -> earlier.getVotersList().contains(standing.getSelf()))
+                .filter(standing -> standing.getLast().getTerm() == lastTerm
+                        && standing.getEffective().equals(change))
+                .count();
+        return 2 * holders >= earlier.getVotersCount();
     }
 
     private static List<Standing> everyone(Standing own, List<Standing> answers) {

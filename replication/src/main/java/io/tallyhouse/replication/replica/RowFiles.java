@@ -7,6 +7,7 @@ import io.tallyhouse.replication.wire.Members;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** One group's directory. New rows are built beside the old and renamed in, so a crash leaves one or the other. */
@@ -54,6 +55,17 @@ final class RowFiles {
     void accept() throws IOException {
         Disk.sync(incoming());
         Disk.rename(incoming(), ready());
+    }
+
+    /** Rows first take names that {@link #open} discards, since half of them would pass for damage after a crash. */
+    void delete() throws IOException {
+        for (Path rows : List.of(ready(), directory.resolve("rows"))) {
+            Disk.deleteTree(incoming());
+            if (Files.exists(rows)) {
+                Disk.rename(rows, incoming());
+            }
+        }
+        Disk.deleteTree(directory);
     }
 
     Path outgoing() {

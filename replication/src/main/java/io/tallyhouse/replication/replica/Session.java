@@ -118,19 +118,20 @@ final class Session {
 
     Standing standing() {
         ReplicaState state = context.log().state();
-        if (raft != null) {
-            return raft.standing().toBuilder()
-                    .setHeardCommitted(state.getHeardCommitted())
-                    .build();
+        Standing.Builder standing = raft != null
+                ? raft.standing().toBuilder()
+                : Standing.newBuilder()
+                        .setSelf(context.self())
+                        .setHasHistory(state.getHasHistory())
+                        .setTerm(state.getTerm())
+                        .setFloor(state.getFloor())
+                        .setRecovering(state.getRecovering());
+        if (raft == null && stored != null) {
+            stored.describe(standing);
         }
-        Standing.Builder standing = Standing.newBuilder()
-                .setSelf(context.self())
-                .setHasHistory(state.getHasHistory())
-                .setTerm(state.getTerm())
-                .setFloor(state.getFloor())
-                .setRecovering(state.getRecovering())
-                .setHeardCommitted(state.getHeardCommitted());
-        return (stored == null ? standing : stored.describe(standing)).build();
+        return standing.setHeardCommitted(state.getHeardCommitted())
+                .setKnownOld(state.getKnownOld())
+                .build();
     }
 
     /** A voter that has a leader and no earlier incarnation to replace has nothing to ask. */
@@ -139,6 +140,9 @@ final class Session {
             return;
         }
         Standing own = standing();
+        if (own.getKnownOld() && raft != null && !Attendance.isBelowFloor(own)) {
+            context.log().update(ReplicaState.Builder::clearKnownOld);
+        }
         Members members = own.getCommitted();
         if (raft().flatMap(RaftGroup::leader).isPresent()
                 && members.getVotersList().contains(own.getSelf())

@@ -60,7 +60,7 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
         context.log().syncNow();
     }
 
-    Standing.Builder describe(Standing.Builder standing) {
+    void describe(Standing.Builder standing) {
         Applied applied = rows.applied();
         standing.setLast(LogPoints.of(applied.getTerm(), applied.getIndex()))
                 .setCommitIndex(applied.getIndex())
@@ -74,7 +74,6 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
                         .setEffective(entry.getChange().getMembers());
             }
         }
-        return standing;
     }
 
     private static StoredReplica restore(GroupContext context, RowStore rows) throws IOException {

@@ -95,7 +95,7 @@ public final class ReplicaControl implements Replicas {
                 members.getVotersList().stream().map(Member::getNode).toList(),
                 members.getLearnersList().stream().map(Member::getNode).toList(),
                 leader.getCommitIndex(),
-                leader.getCaughtUpList().containsAll(members.getVotersList()),
+                members.getLearnersCount() == 0 && leader.getCaughtUpList().containsAll(members.getVotersList()),
                 leader.getLagEntriesMap());
     }
 

@@ -82,12 +82,25 @@ class RecoveryTest {
         Function<String, Standing> removing = node -> standing(node, voters("abc"), 2, 9).toBuilder()
                 .setCommitted(voters("abcd"))
                 .build();
-        Standing inLaterTerm = removing.apply("c").toBuilder().setTerm(3).build();
+        Standing lackingB = standing("b", voters("abcd"), 2, 8);
+        Standing lackingC = standing("c", voters("abcd"), 2, 8);
+        Standing inLaterTerm = lackingC.toBuilder().setTerm(3).build();
 
-        assertThat(recovery.judge(removing.apply("a"), List.of(removing.apply("b"), removing.apply("c"))))
+        assertThat(recovery.judge(removing.apply("a"), List.of(lackingB, lackingC)))
                 .isPresent();
-        assertThat(recovery.judge(removing.apply("a"), List.of(removing.apply("b"), inLaterTerm)))
+        assertThat(recovery.judge(removing.apply("a"), List.of(lackingB, inLaterTerm)))
                 .isEmpty();
+    }
+
+    @Test
+    void aRemovalThatHalfOfTheEarlierVotersHoldCannotHaveBeenUndone() {
+        Function<String, Standing> removing = node -> standing(node, voters("abc"), 2, 9).toBuilder()
+                .setCommitted(voters("abcd"))
+                .setTerm(3)
+                .build();
+
+        assertThat(recovery.judge(removing.apply("a"), List.of(removing.apply("b"), wiped("c"))))
+                .contains(new Recovery.Verdict(3, LogPoints.of(2, 9), 0));
     }
 
     @Test

@@ -22,12 +22,14 @@ import java.util.function.Function;
  */
 final class Agreement {
     private static final byte[] KEY = {(byte) 0xFE};
+    private static final ByteString PADDING = ByteString.copyFrom(new byte[150_000]);
 
     private final World world;
     private final int group;
     private final List<Long> hashes = new ArrayList<>();
     private final Set<Long> applied = new HashSet<>();
     private final Set<Long> refused = new HashSet<>();
+    private final boolean pads;
     private long lastRequest;
     private long highestAnswered;
     private LogPosition lastPosition = new LogPosition(0, 0, 0);
@@ -35,13 +37,16 @@ final class Agreement {
     Agreement(World world, int group) {
         this.world = world;
         this.group = group;
+        this.pads = world.chance().oneIn(8);
     }
 
     ByteString propose(ByteString command, Function<ByteString, ByteString> send) {
         long request = ++lastRequest;
         try {
             return answered(
-                    highestAnswered + 1, "an acknowledged command was lost", send.apply(numbered(request, command)));
+                    highestAnswered + 1,
+                    "an acknowledged command was lost",
+                    send.apply(numbered(request, padded(command))));
         } catch (RequestException failed) {
             if (failed.failure() != Failure.UNKNOWN) {
                 refused.add(request);
@@ -59,10 +64,10 @@ final class Agreement {
         return new StateMachine() {
             @Override
             public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
-                ByteString reply = machine.apply(command.substring(Long.BYTES), position, rows);
+                ByteString reply = machine.apply(unpadded(command.substring(Long.BYTES)), position, rows);
                 ByteBuffer state = state(rows);
                 int count = (int) state.getLong() + 1;
-                long hash = state.getLong() * 31 + Objects.hash(command, position, reply);
+                long hash = state.getLong() * 31 + Objects.hash(number(command), position, reply);
                 rows.put(
                         KEY,
                         ByteBuffer.allocate(2 * Long.BYTES)
@@ -85,6 +90,15 @@ final class Agreement {
                 return numbered(state(rows).getLong(), machine.query(query, position, rows));
             }
         };
+    }
+
+    /** Large commands push entries out of the leader's heap, which a short run would not do otherwise. */
+    private ByteString padded(ByteString command) {
+        return numbered(command.size(), pads && world.chance().oneIn(16) ? command.concat(PADDING) : command);
+    }
+
+    private static ByteString unpadded(ByteString padded) {
+        return padded.substring(Long.BYTES, Long.BYTES + (int) number(padded));
     }
 
     private void firstApplied(long request, LogPosition position) {

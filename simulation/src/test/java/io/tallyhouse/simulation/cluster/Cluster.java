@@ -83,7 +83,6 @@ public final class Cluster {
         return placement.keySet().stream()
                 .allMatch(shard -> status(shard)
                         .filter(status -> status.healthy()
-                                && status.learners().isEmpty()
                                 && status.voters().stream()
                                         .sorted()
                                         .toList()

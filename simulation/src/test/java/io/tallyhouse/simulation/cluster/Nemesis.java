@@ -135,14 +135,18 @@ public final class Nemesis {
     }
 
     private void loseData(Machine victim, Fault fault, Runnable loss) {
-        // A move may pass through two voters, of which a minority is none.
-        if (mover.isMoving() || (!lostData.contains(victim) && lostData.size() >= cluster.replicas() / 2)) {
+        // A move of five may pass through four voters, of which two are no minority.
+        int minority = mover.isMoving() ? 1 : cluster.replicas() / 2;
+        if (!lostData.contains(victim) && lostData.size() >= minority) {
             return;
         }
         world.count(fault.toString());
         world.note(victim.id() + " loses data");
         lostData.add(victim);
         losses++;
+        if (mover.isMoving()) {
+            world.count("losses during a move");
+        }
         if (chance.oneIn(2)) {
             victim.kill();
         } else {

@@ -3,6 +3,7 @@ package io.tallyhouse.simulation.disk;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.rows.Database;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowSnapshot;
@@ -29,6 +30,7 @@ public record FileDatabases(Chance chance) implements Databases {
         RowFile.read(directory, rows.at(0));
         try {
             Files.write(directory.resolve("options"), new byte[1]);
+            Disk.sync(directory);
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
