@@ -1846,7 +1846,7 @@ components:
         max-snapshots-to-keep: {type: integer}
     ByLimit:
       type: object
-      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables, queries, open-queries]}
+      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables, queries, open-queries, pins-per-shard]}
       additionalProperties: {type: integer, minimum: 0}
     Limits:
       type: object

@@ -21,7 +21,8 @@ public enum Limit {
     CONNECTIONS(false, 5_000, "A tenant's open connections, on all ports of all nodes"),
     TABLES(false, 500_000, "A tenant's tables and views"),
     QUERIES(true, 200, "Cost a second of the SQL statements that a tenant submits or cancels"),
-    OPEN_QUERIES(false, 100, "A tenant's queries that are queued or running");
+    OPEN_QUERIES(false, 100, "A tenant's queries that are queued or running"),
+    PINS_PER_SHARD(false, 10_000, "Pins that a tenant holds at once in one shard; engines' holds do not count");
 
     static final List<Limit> RATES =
             Arrays.stream(values()).filter(limit -> limit.rate).toList();

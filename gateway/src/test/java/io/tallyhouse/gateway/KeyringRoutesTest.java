@@ -3,9 +3,11 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +30,37 @@ class KeyringRoutesTest extends GatewayTestBase {
                     .containsOnly("READ_WRITE");
         }
         reader.post(table.path() + "/pins", "{'reserve':true}").refused(403, "role write");
+    }
+
+    @Test
+    void aReaderEndsOnlyItsOwnPins() {
+        Caller reader = signedIn(create("reader", "read"));
+        String others = pin(acme.caller);
+        String own = pin(reader);
+
+        reader.delete(others).refused(403, "only its own");
+        reader.post(others + "/renew", "").refused(403, "only its own");
+        assertThat(List.of(reader.delete(own).status(), reader.delete(own).status()))
+                .containsOnly(204);
+        acme.caller.get(others + "/files").ok();
+    }
+
+    @Test
+    void aTenantAtItsCapOnPinsGetsMoreAsTheyEndAndDoesNotStopUpkeep() {
+        gateway.operator().post(ACME + "/limits", "{'pins-per-shard':2}").ok();
+        String first = pin(acme.caller);
+        pin(acme.caller);
+        acme.caller.post(table.path() + "/pins", "").refused(429, "'pins-per-shard' of 2");
+        gateway.backend().catalog().pins().pin(TableRef.byId(table.id()), OptionalLong.empty(), Duration.ofHours(1));
+
+        acme.caller.delete(first);
+        acme.caller.delete(first);
+        pin(acme.caller);
+        acme.caller.post(table.path() + "/pins", "").refused(429, "'pins-per-shard' of 2");
+
+        gateway.advance(Duration.ofMinutes(20));
+        pin(acme.caller);
+        pin(acme.caller);
     }
 
     @Test
@@ -154,6 +187,11 @@ class KeyringRoutesTest extends GatewayTestBase {
                         .map(field -> entry.get(field).asText())
                         .collect(Collectors.joining(" ")))
                 .toList();
+    }
+
+    private String pin(Caller caller) {
+        return "/v1/acme/pins/"
+                + caller.post(table.path() + "/pins", "").ok().get("pin-id").asText();
     }
 
     private JsonNode create(String name, String role) {

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.model.store.UploadReceipts;
@@ -140,16 +141,21 @@ final class Lane {
             dispatch();
         }
 
-        /** The only event is that the connection has been silent too long. */
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            idle.remove(this);
-            var _ = context.close();
+            if (event instanceof IdleStateEvent) {
+                retire(context);
+            }
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable broken) {
-            userEventTriggered(context, broken);
+            retire(context);
+        }
+
+        private void retire(ChannelHandlerContext context) {
+            idle.remove(this);
+            var _ = context.close();
         }
 
         private void finish(Reply outcome) {

@@ -21,7 +21,17 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /** Takes, renews and ends pins in their tables' shards. */
-record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration) implements Pins {
+record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration, String holder, long maxHeld)
+        implements Pins {
+    ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration) {
+        this(shards, longestLife, holdDuration, "", 0);
+    }
+
+    @Override
+    public Pins heldBy(String credential, long maxPerShard) {
+        return new ShardPins(shards, longestLife, holdDuration, credential, maxPerShard);
+    }
+
     @Override
     public Pin pin(TableRef table, OptionalLong snapshotId, Duration lease) {
         TableCommand.TakePin.Builder take = TableCommand.TakePin.newBuilder();
@@ -85,7 +95,7 @@ record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration
     }
 
     private Pin take(TableRef table, TableCommand.TakePin.Builder take, Duration lease) {
-        take.setLeaseMs(leaseMs(lease)).setLifeMs(longestLife.toMillis());
+        take.setHolder(holder).setMaxHeld(maxHeld).setLeaseMs(leaseMs(lease)).setLifeMs(longestLife.toMillis());
         return shards.execute(command(target(table)).setTakePin(take)).getPin();
     }
 

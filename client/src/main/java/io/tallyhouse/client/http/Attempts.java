@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +137,11 @@ final class Attempts {
 
     private void judgeError(URI failed, Throwable error) {
         nodes.suspect(failed);
+        if (Throwables.getCausalChain(error).stream().anyMatch(CertificateException.class::isInstance)) {
+            trouble = failed + "'s certificate is not trusted: "
+                    + Throwables.getRootCause(error).getMessage();
+            return;
+        }
         boolean neverSent = Throwables.getCausalChain(error).stream()
                 .anyMatch(cause -> cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException);
         anEndedOneMayHaveApplied |= !neverSent;

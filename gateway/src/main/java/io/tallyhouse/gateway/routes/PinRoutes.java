@@ -6,6 +6,8 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -13,6 +15,7 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.Pin;
@@ -60,22 +63,43 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
         }
         return backend.onTable(request, table -> {
             OptionalLong snapshotId = choice.resolve(backend.catalog().tables(), table);
-            Pin pin = reserve ? pins().reserve(table, lease) : pins().pin(table, snapshotId, lease);
+            Pins own = pins().heldBy(
+                            request.client().credential(),
+                            backend.admission().allowed(request.tenant().id(), Limit.PINS_PER_SHARD));
+            Pin pin = reserve ? own.reserve(table, lease) : own.pin(table, snapshotId, lease);
             return described(request, table.id(), pin, withLayout);
         });
     }
 
     private Response renew(Request request) {
-        PinId id = PinId.inPath(request);
+        PinId id = toChange(request);
         Fields body = new Fields(request.json());
         return described(
                 request, id.table(), pins().renew(id.table(), id.number(), lease(body)), body.flag(WITH_LAYOUT));
     }
 
     private Response release(Request request) {
-        PinId id = PinId.inPath(request);
+        PinId id = toChange(request);
         pins().release(id.table(), id.number());
         return Response.noContent();
+    }
+
+    /** Pins are numbered in order, so a reader could otherwise end the one that another's long query depends on. */
+    private PinId toChange(Request request) {
+        PinId id = PinId.inPath(request);
+        Client client = request.client();
+        try {
+            if (!client.role().includes(TenantRole.WRITE)
+                    && !pins().find(id.table(), id.number()).getHolder().equals(client.credential())) {
+                throw Failure.FORBIDDEN.because("the read role can renew and end only its own pins");
+            }
+        } catch (RequestException refusal) {
+            // An ended pin never comes back, so it may be released again.
+            if (refusal.failure() != Failure.EXPIRED) {
+                throw refusal;
+            }
+        }
+        return id;
     }
 
     private Response files(Request request) {

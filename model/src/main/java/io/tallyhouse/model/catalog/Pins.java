@@ -19,6 +19,9 @@ public interface Pins {
     /** Pins the head for a writer that will rewrite some of its files. Until the pin ends, no replace removes any. */
     Pin reserve(TableRef table, Duration lease);
 
+    /** The same, taking pins for a tenant's credential: {@code UNAVAILABLE} once the tenant has this many in the shard. */
+    Pins heldBy(String credential, long maxPerShard);
+
     /** Extends the lease from now, but never past the longest life of a pin. */
     Pin renew(TableId table, long number, Duration lease);
 

@@ -10,8 +10,10 @@ import java.util.Map;
 
 /** One attempt at one node, for tests that the client's resends and checks would spoil. */
 public final class RawHttp {
-    private static final HttpClient HTTP =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .sslContext(TestAuthority.TRUSTED.trust())
+            .version(HttpClient.Version.HTTP_1_1)
+            .build();
 
     private RawHttp() {}
 

@@ -8,6 +8,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.node.config.Members;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
@@ -75,6 +76,12 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         return cluster;
     }
 
+    public TestCluster withTls(TestAuthority.Issued files) {
+        return with("tls.certificate", files.certificate())
+                .with("tls.key", files.key())
+                .with("tls.ca", TestAuthority.TRUSTED.certificate());
+    }
+
     public List<TestNode> nodes() {
         return nodes;
     }
@@ -123,7 +130,10 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     public Tallyhouse clientOf(List<TestNode> reachable) {
         return clients.computeIfAbsent(
                 reachable,
-                _ -> Tallyhouse.connect(reachable.stream().map(TestNode::url).toList()));
+                _ -> Tallyhouse.connect(
+                        reachable.stream().map(TestNode::url).toList(),
+                        Timeouts.DEFAULT,
+                        TestAuthority.TRUSTED.trust()));
     }
 
     public Admin admin() {

@@ -25,6 +25,10 @@ final class Leases {
                 request.hasSnapshotId() ? request.getSnapshotId() : table.head().getSnapshotId();
         History.require(table, snapshotId, false);
         long number = table.row.getLastPinNumber() + 1;
+        boolean counted = !request.getHolder().isEmpty();
+        if (counted) {
+            PinCounts.requireBelow(table, request.getMaxHeld());
+        }
         if (request.getReserve()) {
             if (table.row.getReservationsCount() >= MAX_RESERVATIONS) {
                 throw Failure.UNAVAILABLE.because("%d pins already reserve the table".formatted(MAX_RESERVATIONS));
@@ -32,7 +36,11 @@ final class Leases {
             table.row.putReservations(number, snapshotId);
         }
         table.row.setLastPinNumber(number);
+        if (counted) {
+            PinCounts.adjust(table, 1);
+        }
         PinRow.Builder pin = PinRow.newBuilder()
+                .setHolder(request.getHolder())
                 .setSnapshotId(snapshotId)
                 .setSchemaId(
                         request.hasSnapshotId() && snapshotId > 0
@@ -61,6 +69,9 @@ final class Leases {
             table.delete(key(table, number));
             table.delete(PinIndex.key(table.id.tenant(), table.id.serial(), number));
             table.row.removeReservations(number);
+            if (!pin.getHolder().isEmpty()) {
+                PinCounts.adjust(table, -1);
+            }
             Timers.cancel(table, pin.getLeaseEndMs(), Timers.Action.END_PIN, subject(number));
             HeldSnapshots.adjust(table, pin.getSnapshotId(), -1, 0);
         }
@@ -153,6 +164,7 @@ final class Leases {
                 .setSnapshot(History.snapshot(table, pin.getSnapshotId()))
                 .setExpiresAtMs(pin.getLeaseEndWallMs())
                 .setSchemaId(pin.getSchemaId())
+                .setHolder(pin.getHolder())
                 .setReservedThrough(reservedThrough(table))
                 .build();
     }
