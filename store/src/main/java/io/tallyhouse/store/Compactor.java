@@ -5,13 +5,19 @@ import io.tallyhouse.store.format.Location;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Row;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. */
+/**
+ * Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. An old
+ * pack with any garbage goes too, so deleted bytes really leave the disk, for one more move of a byte in that time.
+ */
 final class Compactor {
     private static final int OBJECTS_PER_STEP = 64;
 
@@ -19,20 +25,29 @@ final class Compactor {
 
     private final Disk disk;
     private final Copies copies;
+    private final InstantSource clock;
+    private final Duration eraseWithin;
 
-    Compactor(Disk disk, Copies copies) {
+    Compactor(Disk disk, Copies copies, InstantSource clock, Duration eraseWithin) {
+        this.clock = clock;
+        this.eraseWithin = eraseWithin;
         this.disk = disk;
         this.copies = copies;
     }
 
     void compactAll() throws IOException {
         List<Packs.Use> wasteful = disk.packs().uses().stream()
-                .filter(use -> use.garbageBytes() >= use.liveBytes())
+                .filter(use -> use.garbageBytes() >= use.liveBytes() || (use.garbageBytes() > 0 && isOld(use.pack())))
                 .sorted(Comparator.comparingLong(Packs.Use::liveBytes))
                 .toList();
         for (Packs.Use use : wasteful) {
             compact(use.pack());
         }
+    }
+
+    /** A pack's number is the time of its start. */
+    private boolean isOld(long pack) {
+        return Duration.between(Instant.EPOCH.plusNanos(pack), clock.instant()).compareTo(eraseWithin) >= 0;
     }
 
     private void compact(long pack) throws IOException {

@@ -74,7 +74,9 @@ final class Holder {
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
-        onceCaughtUp("compaction", new Compactor(disk, copies)::compactAll);
+        onceCaughtUp(
+                "compaction",
+                new Compactor(disk, copies, coordinator.clock(), settings.get(StoreSettings.ERASE))::compactAll);
         onceCaughtUp("scrub", new Scrubber(disk, copies, coordinator.clock(), settings)::scrubIfDue);
     }
 

@@ -22,8 +22,18 @@ public final class StoreSettings {
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.seconds(
             "store.scrub-interval-seconds", 86_400, "The pause between the end of one scrub and the next");
 
+    public static final Setting<Duration> ERASE = Setting.seconds(
+            "store.erase-seconds", 86_400, "The longest that a deleted small object's bytes stay on a disk");
+
     public static final List<Setting<?>> ALL = List.of(
-            REQUEST_TIMEOUT, RESERVED_BYTES, MAINTENANCE_INTERVAL, REPAIR_RATE, MOVE_RATE, SCRUB_RATE, SCRUB_INTERVAL);
+            REQUEST_TIMEOUT,
+            RESERVED_BYTES,
+            MAINTENANCE_INTERVAL,
+            REPAIR_RATE,
+            MOVE_RATE,
+            SCRUB_RATE,
+            SCRUB_INTERVAL,
+            ERASE);
 
     private StoreSettings() {}
 }

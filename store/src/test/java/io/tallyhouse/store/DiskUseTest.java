@@ -45,6 +45,20 @@ class DiskUseTest extends ThreeNodeTest {
     }
 
     @Test
+    void oneDeletedObjectAmongManyLeavesTheDiskInTime() throws IOException {
+        List<StoredObject> objects = putMany("a", "k/", 100);
+        cluster.awaitRepaired();
+        deleteAll("a", objects.subList(0, 1));
+        assertThat(cluster.dataBytes("a")).isEqualTo(100 * Blocks.framedSize(SMALL));
+
+        cluster.restartWith("a", StoreSettings.ERASE, 1);
+
+        eventually(() -> assertThat(cluster.dataBytes("a")).isEqualTo(99 * Blocks.framedSize(SMALL)));
+        assertThat(readOwnCopy("a", objects.getLast()))
+                .isEqualTo(contentOf(objects.getLast().key()));
+    }
+
+    @Test
     void fullDisksRefuseNewObjectsButServeReadsAndDeletes() throws IOException {
         StoredObject kept = cluster.put("a", "kept", bytes(1, LARGE));
         StoredObject deleted = cluster.put("a", "deleted", bytes(1, SMALL));

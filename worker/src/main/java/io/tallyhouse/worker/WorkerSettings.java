@@ -21,8 +21,11 @@ public final class WorkerSettings {
     public static final Setting<Duration> QUIET = Setting.seconds(
             "compaction.quiet-seconds", 900, "How long a partition goes unwritten before its leftovers are merged");
 
+    public static final Setting<Duration> ERASE = Setting.seconds(
+            "compaction.erase-seconds", 604_800, "The age at which a file is rewritten for even one deleted row");
+
     public static final List<Setting<?>> ALL =
-            List.of(POLL, LEASE, COLLECTION_RATE, COMPACTION_THREADS, TARGET_FILE_BYTES, QUIET);
+            List.of(POLL, LEASE, COLLECTION_RATE, COMPACTION_THREADS, TARGET_FILE_BYTES, QUIET, ERASE);
 
     private WorkerSettings() {}
 }

@@ -7,6 +7,8 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -77,7 +79,7 @@ final class SnapshotRenderer {
                     ChangeScan.Direction.REMOVED,
                     snapshot.getId() - 1,
                     snapshot.getId(),
-                    entry -> openFor(entry).deleted(files.of(entry), entry));
+                    entry -> openFor(entry).deleted(files.of(withoutDeletedValues(entry)), entry));
             finishOpen();
         }
         // Newest first, as Iceberg's writers order them.
@@ -88,6 +90,15 @@ final class SnapshotRenderer {
         return new DraftList(
                 new ManifestList(snapshot.getId(), list.object(), listed),
                 Renderings.draft(snapshot.getId(), ManifestLists.NAME, list.object(), uploads.await(), reusedPaths));
+    }
+
+    /** The head never expires, so a deleted row's value would live on in the bounds of the file that held it. */
+    private FileEntry withoutDeletedValues(FileEntry removed) {
+        boolean sameRows = snapshot.getOperation() == Operation.REPLACE
+                && snapshot.getAdded().getRecords() == snapshot.getRemoved().getRecords();
+        return sameRows && removed.getKind() == FileKind.DATA
+                ? removed
+                : removed.toBuilder().clearColumns().build();
     }
 
     private boolean carryOver(ManifestList base) {

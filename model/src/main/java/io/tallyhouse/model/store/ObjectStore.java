@@ -12,6 +12,9 @@ public interface ObjectStore {
     /** The longest key in UTF-8 bytes, as in S3. */
     int MAX_KEY_BYTES = 1024;
 
+    /** Where queries' results lie: the only objects that belong to no table. Workers delete and sweep them. */
+    String QUERY_RESULTS = "results/";
+
     /**
      * Streams {@code content} to its end and returns once the object exists. If reading it throws, nothing is stored
      * and the exception reaches the caller, so a stream can verify a checksum at its end.

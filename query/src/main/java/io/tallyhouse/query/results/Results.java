@@ -17,7 +17,7 @@ import java.util.UUID;
  * storage credential reaches them. A query's id starts with its time, so the oldest are listed first.
  */
 public record Results(ObjectStore store, long maxBytes) {
-    private static final String ROOT = "results/";
+    private static final String ROOT = ObjectStore.QUERY_RESULTS;
     private static final int LISTED = 1000;
 
     /** Each has its own directory, so that a worker that has lost its query cannot spoil its successor's result. */

@@ -77,6 +77,21 @@ class IngestCommandIT {
     }
 
     @Test
+    void aKeyCoversTheOptionsThatGiveTheBytesTheirMeaning() {
+        var events = tenant.events(NAME).with("create", "true");
+        byte[] body = "at,a,b\n2027-01-05 12:00,1,2".getBytes(UTF_8);
+        UUID key = UUIDUtil.generateUuidV7();
+        Receipt first = events.with("timezone", "UTC").with("ignore", "a,b").post(body, key);
+
+        assertThat(events.with("timezone", "Z").with("ignore", "B, a").post(body, key))
+                .isEqualTo(first);
+        assertThatThrownBy(() -> events.with("timezone", "Asia/Tokyo")
+                        .with("ignore", "a,b")
+                        .post(body, key))
+                .hasMessageContaining("different request");
+    }
+
+    @Test
     void parquetKeepsItsTypesAndValues() throws IOException {
         assertThat(ingest(parquet("a", 1_799_150_400_000_001_000L), "--create")
                         .json()

@@ -94,6 +94,10 @@ public final class Audit {
                 return findings.toPage(null);
             }
             StoredObject object = next.getFirst();
+            if (object.key().startsWith(ObjectStore.QUERY_RESULTS)) {
+                after = ObjectStore.QUERY_RESULTS.replace('/', '0');
+                continue;
+            }
             Optional<TableId> owner = TableId.owningKey(object.key()).filter(this::exists);
             // A table's last sweep deletes its objects before its rows, so this one may have gone in between.
             if (owner.isEmpty() && store.stat(object.key()).isPresent()) {

@@ -22,6 +22,7 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ public final class Compactor {
     private final Tiers tiers;
     private final PartitionLister lister;
     private final Duration quietAfter;
+    private final Erasure erasure;
 
     public Compactor(
             Catalog catalog,
@@ -60,12 +62,17 @@ public final class Compactor {
         this.tiers = new Tiers(settings.get(WorkerSettings.TARGET_FILE_BYTES), TARGET_ROWS);
         this.lister = new PartitionLister(tiers);
         this.quietAfter = settings.get(WorkerSettings.QUIET);
+        this.erasure = new Erasure(settings.get(WorkerSettings.ERASE), clock);
     }
 
     public void compact(TableId table) {
-        Progress progress = turn(table, catalog.tables().head(TableRef.byId(table)));
-        Optional<Duration> again = switch (progress.outcome()) {
-            case SETTLED -> Optional.empty();
+        Head head = catalog.tables().head(TableRef.byId(table));
+        Progress progress = turn(table, head);
+        boolean hasDeletes =
+                head.getState() == TableState.LIVE && head.getTotals().getDeleteFiles() > 0;
+        Outcome erased = hasDeletes && erasure.isLookDue(table) ? erase(table) : Outcome.SETTLED;
+        Optional<Duration> again = switch (Comparators.max(progress.outcome(), erased)) {
+            case SETTLED -> Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
             case UNSETTLED -> Optional.of(quietAfter);
             case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
             case UNFINISHED -> Optional.of(Duration.ZERO);
@@ -80,7 +87,7 @@ public final class Compactor {
                     head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED);
         }
         TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
-        if (layout.definition().getPropertiesOrDefault(ENABLED_PROPERTY, "").equalsIgnoreCase("false")) {
+        if (isDisabled(layout)) {
             return new Progress(head.getCompactedThrough(), Outcome.SETTLED);
         }
         TouchedPartitions touched = TouchedPartitions.read(catalog.tables(), table, head);
@@ -101,7 +108,7 @@ public final class Compactor {
         Instant turnEnds = context.clock().instant().plus(TURN);
         PartitionCompaction compaction = new PartitionCompaction(job, lister, tiers, quietAfter, turnEnds);
         for (Map.Entry<PartitionId, Long> partition : touched.lastChange().entrySet()) {
-            Outcome outcome = runOrGiveUp(compaction, job.table(), partition.getKey());
+            Outcome outcome = runOrGiveUp(job.table(), () -> compaction.run(partition.getKey()));
             overall = Comparators.max(overall, outcome);
             // With more changes waiting, holding back for a quiet spell would keep them out of sight.
             if (outcome != Outcome.SETTLED && !(behind && outcome == Outcome.UNSETTLED)) {
@@ -111,10 +118,37 @@ public final class Compactor {
         return new Progress(through, overall);
     }
 
+    private Outcome erase(TableId table) {
+        TableLayout layout = catalog.tables()
+                .layout(table, catalog.tables().head(TableRef.byId(table)).getDefinitionVersion());
+        if (isDisabled(layout)) {
+            return Outcome.SETTLED;
+        }
+        try (Job job = new Job(context, table, layout)) {
+            if (!job.layoutMatchesSnapshot()) {
+                return Outcome.OVERTAKEN;
+            }
+            PartitionCompaction compaction = new PartitionCompaction(
+                    job, lister, tiers, quietAfter, context.clock().instant().plus(TURN));
+            Outcome overall = Outcome.SETTLED;
+            for (PartitionId partition : Erasure.partitionsWithDeletes(job)) {
+                overall = Comparators.max(overall, runOrGiveUp(table, () -> compaction.erase(partition, erasure)));
+            }
+            if (overall.compareTo(Outcome.UNSETTLED) <= 0) {
+                erasure.looked(table);
+            }
+            return overall;
+        }
+    }
+
+    private static boolean isDisabled(TableLayout layout) {
+        return layout.definition().getPropertiesOrDefault(ENABLED_PROPERTY, "").equalsIgnoreCase("false");
+    }
+
     /** A failure that waiting will not cure must not hold up other partitions, or be retried until this one changes. */
-    private Outcome runOrGiveUp(PartitionCompaction compaction, TableId table, PartitionId partition) {
+    private Outcome runOrGiveUp(TableId table, Supplier<Outcome> work) {
         try {
-            return compaction.run(partition);
+            return work.get();
         } catch (RuntimeException problem) {
             if (problem instanceof RequestException refusal && !LASTING_FAILURES.contains(refusal.failure())) {
                 throw refusal;

@@ -63,8 +63,11 @@ final class MergePlan {
         if (quiet && !tiers.isFull(file)) {
             return share > 0;
         }
-        return share >= WORTHWHILE_DELETED_SHARE
-                && file.getSizeBytes() <= LARGEST_INPUT_IN_TARGETS * tiers.targetBytes()
+        return share >= WORTHWHILE_DELETED_SHARE && fitsOneMerge(file, tiers);
+    }
+
+    static boolean fitsOneMerge(FileEntry file, Tiers tiers) {
+        return file.getSizeBytes() <= LARGEST_INPUT_IN_TARGETS * tiers.targetBytes()
                 && file.getRecordCount() <= LARGEST_INPUT_IN_TARGETS * tiers.targetRows();
     }
 }

@@ -64,6 +64,25 @@ final class PartitionCompaction {
         }
     }
 
+    /** Rewrites the files that have held deleted rows for too long. */
+    Outcome erase(PartitionId id, Erasure erasure) {
+        if (isTurnOver()) {
+            return Outcome.UNFINISHED;
+        }
+        PartitionFiles files = lister.list(job, id);
+        List<FileEntry> candidates = job.rewritable(files.data(), files.deletes()).stream()
+                .filter(file -> MergePlan.fitsOneMerge(file, tiers))
+                .toList();
+        List<FileEntry> overdue = erasure.overdue(job, candidates, files.deletes());
+        if (!overdue.isEmpty()) {
+            return merge(files, tiers.pack(overdue, 1));
+        }
+        // Deletes for every partition hold keys too, and nothing may have touched their own since they went stale.
+        boolean forEveryPartition =
+                id.getPartition().isEmpty() && job.layout().specs().size() > 1;
+        return forEveryPartition ? tidyDeletes(job, files, true) : Outcome.SETTLED;
+    }
+
     private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges) {
         Outcome outcome = files.whole() ? Outcome.UNSETTLED : Outcome.UNFINISHED;
         for (List<FileEntry> inputs : merges) {

@@ -15,6 +15,7 @@ import io.tallyhouse.worker.StockWriter;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.TestWorker;
 import io.tallyhouse.worker.Warehouse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +187,30 @@ class RowDeletesTest {
         assertThat(table.ids()).isEqualTo(range(700, 2000));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"position", "unreferenced position", "equality", "equality for all partitions"})
+    void oneDeletedRowLeavesAFullFileInTimeAndNothingIsRewrittenTwice(String kind) {
+        if (kind.contains("partitions")) {
+            table.partitionBy("region");
+        }
+        appendFull();
+        if (kind.startsWith("equality")) {
+            deleteIds(7);
+        } else {
+            deletePositions(kind.equals("position"), 7);
+        }
+        maintainForDays(6);
+        assertThat(table.head().getTotals().getRecords()).isEqualTo(2000);
+
+        maintainForDays(6);
+        assertThat(table.head().getTotals().getRecords()).isEqualTo(1999);
+        assertThat(table.head().getTotals().getDeleteFiles()).isZero();
+        assertThat(table.ids()).isEqualTo(expected);
+        long settled = table.head().getSnapshotId();
+        maintainForDays(10);
+        assertThat(table.head().getSnapshotId()).isEqualTo(settled);
+    }
+
     @Test
     void aStreamOfUpsertsLeavesFewFiles() {
         appendFull();
@@ -220,6 +245,13 @@ class RowDeletesTest {
         assertThat(table.files(FileKind.EQUALITY_DELETES))
                 .extracting(FileEntry::getRecordCount)
                 .containsExactly(3L);
+    }
+
+    private void maintainForDays(int days) {
+        for (int step = 0; step < days * 4; step++) {
+            warehouse.advance(Duration.ofHours(6));
+            warehouse.maintain();
+        }
     }
 
     private void settle() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.Warehouse;
@@ -36,6 +37,19 @@ class BatchingTest {
                 .containsExactly(new Receipt(2, 1), new Receipt(2, 1), new Receipt(2, 2));
         assertThat(table.dataFiles()).hasSize(2);
         assertThat(table.ids()).isEqualTo(TestTable.range(0, 5));
+    }
+
+    @Test
+    void aRefusalOfOurOwnFileIsNotFinalForThePost() {
+        sender.calls.once("before commit", () -> {
+            warehouse.collectForDays();
+        });
+
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", "{'id':1}"))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+        assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
     }
 
     @Test

@@ -1,0 +1,133 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.QueryStatus;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.node.Main;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqlCommandIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER =
+            new TestCluster(1).with("sql.threads", 1).with("query.max-result-bytes", 10_000_000);
+
+    private static final String ROW =
+            "SELECT -1 AS n, '=1+1' AS formula, 'a,\"b\"' AS quoted, '' AS empty, NULL::text AS nothing, chr(27) AS escape";
+
+    @TempDir
+    Path files;
+
+    private Tenant tenant;
+
+    @BeforeEach
+    void signIn() throws IOException {
+        TenantCredentials credentials = CLUSTER.newTenant();
+        tenant = CLUSTER.client().tenant(credentials);
+        Files.write(files.resolve("tenant.json"), Json.write(credentials));
+    }
+
+    @Test
+    void eachFormatKeepsTextAsText() {
+        assertThat(run("sql", ROW).lines().getLast()).isEqualTo("-1  =1+1     a,\"b\"          NULL     \\u001b");
+        assertThat(run("sql", "--format=csv", ROW).lines())
+                .containsExactly("n,formula,quoted,empty,nothing,escape", "-1,'=1+1,\"a,\"\"b\"\"\",\"\",,\033");
+        assertThat(run("sql", "--format=raw-csv", ROW).lines().getLast()).startsWith("-1,=1+1,");
+        assertThat(run("sql", "--format=json", ROW).json().get("quoted").asText())
+                .isEqualTo("a,\"b\"");
+    }
+
+    @Test
+    void valuesReachJsonExactly() {
+        assertThat(run("sql", "--format=json", """
+                SELECT 9007199254740993 AS big, sum(2) AS sum, 1.50 AS price, 'nan'::double AS nan, 'a'::blob AS bytes,
+                  TIMESTAMPTZ '2027-01-05 12:00:00.000001+01' AS at, 'infinity'::date AS day, [{'x': 'b'::ENUM('a', 'b')}, NULL] AS list,
+                  MAP {1: 2} AS map""").lines()).containsExactly("""
+                {"big":9007199254740993,"sum":2,"price":"1.50","nan":"NaN","bytes":"61",\
+                "at":"2027-01-05T11:00:00.000001+00:00","day":"infinity","list":[{"x":"b"},null],\
+                "map":{"keys":[1],"values":[2]}}""");
+    }
+
+    @Test
+    void aScriptIsCutOnlyAtItsOwnSemicolonsAndStopsAtAFailure() {
+        Run script = run("sql", "--namespace=app", "--format=json", """
+                CREATE TABLE t AS SELECT ';' AS "a;b"; -- one; two
+                /* three; /* four; */ five; */ INSERT INTO t VALUES ($x$;$x$), (E'\\';');;
+                SELECT nothing; DROP TABLE t""");
+
+        script.failsWith(1, "nothing");
+        assertThat(run("sql", "--format=raw-csv", "SELECT * FROM app.t ORDER BY 1")
+                        .lines())
+                .containsExactly("\"a;b\"", "\"';\"", "\";\"", "\";\"");
+        run("sql", "SELECT * FROM range(10000000)").failsWith(1, "CREATE TABLE AS");
+    }
+
+    @Test
+    void pagesOfAnySizeHoldEachRowOnce() {
+        String id = run("sql", "--detach", "SELECT range, repeat('x', 200) FROM range(6000) ORDER BY 1")
+                .json()
+                .get("query-id")
+                .asText();
+
+        assertThat(run("query", "rows", id, "--format=csv").lines()).hasSize(6001);
+        for (int size : List.of(512, 999)) {
+            assertThat(tenant.rest()
+                            .items(tenant.prefix().to("queries", id, "rows").with("pageSize", size), "rows")
+                            .map(row -> row.get(0).asInt()))
+                    .isEqualTo(IntStream.range(0, 6000).boxed().toList());
+        }
+    }
+
+    @Test
+    void anInterruptCancelsTheQuery() throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                Main.class.getName()));
+        command.addAll(arguments("sql", "SELECT max(hash(range)) FROM range(1000000000000000)"));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(files.resolve("out").toFile());
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process sql = builder.start();
+        try {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> tenant.queries()
+                            .list()
+                            .anyMatch(query -> query.state().equals("running")));
+        } finally {
+            // The JVM handles this as it does Ctrl-C, which a process started in the background would ignore.
+            sql.destroy();
+        }
+
+        sql.waitFor();
+        assertThat(tenant.queries().list()).extracting(QueryStatus::state).containsExactly("cancelled");
+        assertThat(files.resolve("out")).content().contains("is cancelled");
+    }
+
+    private Run run(String... words) {
+        return Run.of(arguments(words));
+    }
+
+    private List<String> arguments(String... words) {
+        return Stream.concat(
+                        Stream.of(words),
+                        Stream.of("--dir=" + CLUSTER.directory(), "--credentials=" + files.resolve("tenant.json")))
+                .toList();
+    }
+}

@@ -1,0 +1,151 @@
+package io.tallyhouse.tests.queries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.client.QueryStatus;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The stock JDBC driver against one node. */
+class FlightSqlIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1).with("sql.threads", 1);
+
+    private final Sql sql = Sql.newTenant(CLUSTER);
+
+    @Test
+    void theDriverWritesListsAndStreams() throws Exception {
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement()) {
+            assertThat(statement.executeUpdate(
+                            "CREATE TABLE t AS SELECT range AS id, md5(range::text) AS h FROM range(200000)"))
+                    .isEqualTo(200_000);
+            assertThat(statement.execute("CREATE VIEW v AS SELECT id FROM t")).isFalse();
+            statement.execute("INSERT INTO t VALUES (200000, NULL)");
+
+            DatabaseMetaData catalog = connection.getMetaData();
+            assertThat(catalog.getDatabaseProductName()).isEqualTo("Tallyhouse");
+            assertThat(rows(catalog.getSchemas(), "TABLE_SCHEM")).containsExactly("app");
+            assertThat(rows(catalog.getTables(null, "a_%", "%", null), "TABLE_NAME", "TABLE_TYPE"))
+                    .containsExactly("t TABLE", "v VIEW");
+            assertThat(rows(catalog.getTables(null, "a", "%", null), "TABLE_NAME"))
+                    .isEmpty();
+            assertThat(rows(catalog.getColumns(null, "app", "t", null), "COLUMN_NAME", "TYPE_NAME"))
+                    .containsExactly("id BIGINT", "h VARCHAR");
+            assertThat(rows(statement.executeQuery("SELECT id FROM v ORDER BY id"), "id"))
+                    .isEqualTo(LongStream.rangeClosed(0, 200_000)
+                            .mapToObj(Long::toString)
+                            .toList());
+            assertThat(rows(statement.executeQuery("SELECT id FROM v WHERE id < 0"), "id"))
+                    .isEmpty();
+            try (PreparedStatement prepared = connection.prepareStatement(
+                    "SELECT 1.50 AS price, DATE '2027-01-05' AS day, 'b'::ENUM('a', 'b') AS e, {'x': [1, 2]} AS s, MAP {'k': 1} AS m")) {
+                assertThat(prepared.getMetaData().getColumnName(2)).isEqualTo("day");
+                assertThat(rows(prepared.executeQuery(), "price", "day", "e", "s"))
+                        .containsExactly("1.50 2027-01-05 b {\"x\":[1,2]}");
+            }
+            assertThatThrownBy(() -> statement.executeQuery("SELECT nothing FROM t"))
+                    .hasStackTraceContaining("nothing");
+        }
+    }
+
+    @Test
+    void aSlowQueryIsAnsweredAndAnEndlessOneCanBeCancelled() throws Exception {
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement()) {
+            assertThat(rows(statement.executeQuery("FROM " + Sql.slow(2)), "n")).containsExactly("1");
+
+            Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeQuery(Sql.ENDLESS)));
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> sql.queries()
+                            .list()
+                            .anyMatch(query -> query.state().equals("running")
+                                    && Sql.ENDLESS.equals(query.sql())
+                                    && isOld(query)));
+            await().atMost(TestCluster.PATIENCE).until(() -> {
+                statement.cancel();
+                return sql.queries().list().anyMatch(query -> query.state().equals("cancelled"));
+            });
+            client.join();
+        }
+    }
+
+    @Test
+    void aReaderCannotWriteOrStopOthersAndLosesItsQueriesWithItsSecret() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        TenantCredentials reader = sql.tenant().access().create("reader", TenantRole.READ);
+        Queries readers = CLUSTER.client().tenant(reader).queries();
+        Query others = sql.queries().submit(Sql.ENDLESS);
+        Query own = readers.submit(Sql.ENDLESS);
+        assertThatThrownBy(() -> readers.byId(others.id()).cancel()).hasMessageContaining("needs the role write");
+        others.cancel();
+
+        try (Connection connection = connect(reader);
+                Statement statement = connection.createStatement()) {
+            for (String write : List.of(
+                    "INSERT INTO t VALUES (2)", "DELETE FROM t", "DROP TABLE t", "CREATE TABLE u AS SELECT 1 AS x")) {
+                assertThatThrownBy(() -> statement.executeUpdate(write))
+                        .as(write)
+                        .hasStackTraceContaining("UNAUTHORIZED");
+            }
+            assertThat(rows(statement.executeQuery("SELECT * FROM t"), "id")).containsExactly("1");
+
+            sql.tenant().access().revoke("reader");
+
+            Sql.awaitState(sql.queries().byId(own.id()), "cancelled");
+            assertThatThrownBy(() -> statement.executeQuery("SELECT 1")).hasStackTraceContaining("UNAUTHENTICATED");
+        }
+        assertThatThrownBy(() ->
+                        connect(new TenantCredentials("", sql.credentials().clientId(), "wrong")))
+                .hasStackTraceContaining("UNAUTHENTICATED");
+    }
+
+    /** So it is the run, and not the driver's earlier call for its columns. */
+    private static boolean isOld(QueryStatus query) {
+        return System.currentTimeMillis() - query.submittedAtMs() > 2000;
+    }
+
+    private static Connection connect(TenantCredentials credentials) throws IOException, SQLException {
+        URI url = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
+        return DriverManager.getConnection(
+                "jdbc:arrow-flight-sql://" + url.getAuthority() + "?useEncryption=false&namespace=app",
+                credentials.clientId(),
+                credentials.clientSecret());
+    }
+
+    private static List<String> rows(ResultSet result, String... columns) throws SQLException {
+        try (result) {
+            List<String> rows = new ArrayList<>();
+            while (result.next()) {
+                StringJoiner row = new StringJoiner(" ");
+                for (String column : columns) {
+                    row.add(result.getString(column));
+                }
+                rows.add(row.toString());
+            }
+            return rows;
+        }
+    }
+}
