@@ -51,7 +51,7 @@ public enum RowFormat {
     public void print(Query.Rows result, PrintWriter out) {
         List<Query.Column> columns = result.columns();
         Iterator<List<JsonNode>> batches = Iterators.partition(result.rows().iterator(), MEASURED_ROWS);
-        List<JsonNode> batch = Iterators.getNext(batches, List.of());
+        List<JsonNode> batch = next(batches);
         ArrayNode header = Json.MAPPER.createArrayNode();
         columns.forEach(column -> header.add(column.name()));
         Function<JsonNode, String> line = switch (this) {
@@ -60,7 +60,8 @@ public enum RowFormat {
                 row -> cells(row, ",", (index, value) -> header.get(index) + ":" + value)
                         .transform("{%s}"::formatted);
             case CSV, RAW_CSV ->
-                row -> cells(row, ",", (index, value) -> csv(value, row != header && isNumeric(columns.get(index))));
+                row -> cells(
+                        row, ",", (index, value) -> csv(value, isNumeric(columns.get(index)) && !row.equals(header)));
         };
         if (this != JSON) {
             out.println(line.apply(header));
@@ -68,7 +69,7 @@ public enum RowFormat {
         if (this == TABLE) {
             out.println("-".repeat(line.apply(header).length()));
         }
-        for (; !batch.isEmpty(); batch = Iterators.getNext(batches, List.of())) {
+        for (; !batch.isEmpty(); batch = next(batches)) {
             out.print(batch.stream().map(line).collect(Collectors.joining("\n", "", "\n")));
             if (out.checkError()) {
                 throw new UncheckedIOException(new IOException("cannot write to standard output"));
@@ -83,6 +84,10 @@ public enum RowFormat {
                 .replaceAll(found -> allowed.contains(found.group())
                         ? found.group()
                         : "\\\\u%04x".formatted((int) found.group().charAt(0)));
+    }
+
+    private static List<JsonNode> next(Iterator<List<JsonNode>> batches) {
+        return batches.hasNext() ? batches.next() : List.of();
     }
 
     private static Function<JsonNode, String> tableLine(List<Query.Column> columns, Iterable<JsonNode> measured) {

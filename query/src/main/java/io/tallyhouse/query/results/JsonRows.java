@@ -27,7 +27,7 @@ public final class JsonRows {
             }
             json.writeEndArray();
             json.writeArrayFieldStart("rows");
-            JsonValues values = new JsonValues(reader, json);
+            JsonValues values = new JsonValues(json);
             long end = (long) from + limit;
             long first = 0;
             for (; first <= end && reader.loadNextBatch(); first += batch.getRowCount()) {

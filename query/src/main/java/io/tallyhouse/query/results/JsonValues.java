@@ -1,7 +1,5 @@
 package io.tallyhouse.query.results;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -30,22 +28,13 @@ import org.apache.arrow.vector.ValueVector;
 import org.apache.arrow.vector.complex.BaseListVector;
 import org.apache.arrow.vector.complex.MapVector;
 import org.apache.arrow.vector.complex.StructVector;
-import org.apache.arrow.vector.complex.UnionVector;
-import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.types.pojo.ArrowType;
-import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 
 /** Writes Arrow's values in Iceberg's JSON forms, so that none is rounded; but a struct is keyed by its fields' names. */
-record JsonValues(DictionaryProvider dictionaries, JsonGenerator json) {
+record JsonValues(JsonGenerator json) {
     void write(ValueVector column, int row) throws IOException {
         if (column.isNull(row)) {
             json.writeNull();
-            return;
-        }
-        DictionaryEncoding encoding = column.getField().getDictionary();
-        if (encoding != null) {
-            write(dictionaries.lookup(encoding.getId()).getVector(), (int)
-                    ((BaseIntVector) column).getValueAsLong(row));
             return;
         }
         switch (column) {
@@ -59,7 +48,6 @@ record JsonValues(DictionaryProvider dictionaries, JsonGenerator json) {
             case BaseListVector list ->
                 writeAll(((FieldVector) column).getChildrenFromFields().getFirst(), list, row);
             case StructVector struct -> writeStruct(struct, row);
-            case UnionVector union -> write(requireNonNull(union.getVector(row)), row);
             default -> json.writeString(text(column, row));
         }
     }

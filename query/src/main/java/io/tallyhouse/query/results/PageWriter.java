@@ -6,10 +6,7 @@ import io.tallyhouse.model.Failure;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.BiConsumer;
-import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -26,7 +23,6 @@ public final class PageWriter extends OutputStream {
     private final Result.Builder result;
     private final long maxBytes;
     private final BiConsumer<Integer, ByteString> store;
-    private final Map<Long, ByteString> dictionaries = new LinkedHashMap<>();
     private ByteString schema = ByteString.empty();
     private ByteString page = ByteString.empty();
     private ByteString unparsed = ByteString.empty();
@@ -83,15 +79,11 @@ public final class PageWriter extends OutputStream {
             schema = bytes;
             return;
         }
-        if (page.isEmpty()) {
-            page = schema.concat(ByteString.copyFrom(dictionaries.values()));
+        if (message.headerType() != MessageHeader.RecordBatch) {
+            throw Failure.UNSUPPORTED.because("a column of the result cannot be stored; cast it to VARCHAR");
         }
-        page = page.concat(bytes);
-        if (message.headerType() == MessageHeader.DictionaryBatch) {
-            dictionaries.put(((DictionaryBatch) message.header(new DictionaryBatch())).id(), bytes);
-        } else {
-            result.setRows(result.getRows() + ((RecordBatch) message.header(new RecordBatch())).length());
-        }
+        page = (page.isEmpty() ? schema : page).concat(bytes);
+        result.setRows(result.getRows() + ((RecordBatch) message.header(new RecordBatch())).length());
         if (result.getBytes() + page.size() > maxBytes) {
             throw Failure.TOO_LARGE.because(
                     "the result is over %d bytes; write it to a table with CREATE TABLE AS".formatted(maxBytes));

@@ -11,9 +11,6 @@ final class TypeNames {
     private TypeNames() {}
 
     static String of(Field field) {
-        if (field.getDictionary() != null) {
-            return "string";
-        }
         return switch (field.getType()) {
             case ArrowType.Bool _ -> "boolean";
             case ArrowType.Int whole ->

@@ -1,6 +1,5 @@
 package io.tallyhouse.tests.queries;
 
-import com.google.common.io.BaseEncoding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Query;

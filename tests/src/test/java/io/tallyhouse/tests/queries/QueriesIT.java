@@ -1,7 +1,7 @@
 package io.tallyhouse.tests.queries;
 
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Query;
