@@ -89,6 +89,17 @@ class MovesTest {
     }
 
     @Test
+    void aMoveThatCanEndAtAnyMomentLetsTheOldMajorityDecideNothingAlone() {
+        cluster.beginMove("c", "d");
+        cluster.tellAll();
+        eventually(() -> assertThat(cluster.areMovesComplete()).isTrue());
+        cluster.stop("b");
+        cluster.stop("d");
+
+        assertFails(Failure.UNAVAILABLE, "too few", () -> cluster.put("a", "key", TestCluster.bytes(1, 10)));
+    }
+
+    @Test
     void nodesWithAnOldMapCanNeitherWriteAKeyAgainNorCallItAbsent() {
         cluster.beginMove("c", "d");
         List.of("a", "b", "d").forEach(cluster::tell);
