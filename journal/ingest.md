@@ -49,6 +49,13 @@ Parquet from DuckDB showed that Iceberg's schema conversion makes a UUID `fixed[
 reader is known to take nanoseconds for microseconds. The command therefore spells Parquet's values as JSON, and the
 server checks them like any others. That is slower than adding the file as it is, but it partitions the rows.
 
+A later run of 129 re-spellings, read back through SQL, found one more silent misread in a declared table: with `, ` between cells,
+`u17` was stored as ` u17` and would have joined to nothing. A header padded throughout now means that the cells are.
+
+Two refusals were false as well. A resend's fingerprint covered the body alone, so the same bytes under another `timezone` were
+acknowledged and ignored. And when the shard refused our own file as too old, the sender got a final 400 while its twin landed through
+another node; the torture run found that with a clock step. It is now a 429.
+
 ## Batching
 
 A post waits as its own bytes, which the gateway already counts, and is parsed when its batch is made. A batch that loses to

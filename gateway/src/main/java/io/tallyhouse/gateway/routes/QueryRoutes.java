@@ -39,8 +39,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
-import org.apache.iceberg.util.UUIDUtil;
 
 /** SQL queries: submitting, watching, cancelling and reading them. */
 public record QueryRoutes(Backend backend, QueryService queries, Paging paging) implements RouteSet {
@@ -70,7 +70,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         Job job = job(new Fields(request.json()).allowing(Set.of("sql", "namespace", "describe-only")));
         var _ = waitMs(request);
         Tenant tenant = request.tenant();
-        String uuid = UUIDUtil.generateUuidV7().toString();
+        String uuid = newId().toString();
         QueryRecord submitted = queries.ledger()
                 .submit(QueryCommand.Submit.newBuilder()
                         .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
@@ -83,6 +83,14 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                         .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
         queries.wake();
         return awaited(request, submitted);
+    }
+
+    /** A UUIDv7 by the cluster's clock, which a step of this machine's does not move. */
+    private UUID newId() {
+        UUID random = UUID.randomUUID();
+        return new UUID(
+                backend.clock().millis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF),
+                random.getLeastSignificantBits());
     }
 
     private static Job job(Fields body) {

@@ -11,7 +11,6 @@ import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
 import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.flight.sql.BasicFlightSqlProducer;
-import org.apache.arrow.flight.sql.SqlInfoBuilder;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -21,17 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Flight SQL's listings. A namespace is a schema, and there are no catalogs or keys. */
 abstract class CatalogProducer extends BasicFlightSqlProducer {
     private static final int BATCH_ROWS = 100;
-    private static final SqlInfoBuilder INFO = new SqlInfoBuilder()
-            .withFlightSqlServerName("Tallyhouse")
-            .withFlightSqlServerVersion("0.1")
-            .withFlightSqlServerReadOnly(false)
-            .withFlightSqlServerSql(true)
-            .withFlightSqlServerTransaction(FlightSql.SqlSupportedTransaction.SQL_SUPPORTED_TRANSACTION_NONE)
-            .withSqlTransactionsSupported(false)
-            .withSqlIdentifierQuoteChar("\"")
-            .withSqlSearchStringEscape("\\")
-            .withSqlSchemaTerm("namespace")
-            .withSqlKeywords(new String[0]);
 
     interface TenantSource {
         void sendTo(Tenant tenant, Streams.Sink sink) throws IOException;
@@ -53,7 +41,7 @@ abstract class CatalogProducer extends BasicFlightSqlProducer {
 
     @Override
     public void getStreamSqlInfo(FlightSql.CommandGetSqlInfo command, CallContext call, ServerStreamListener listener) {
-        INFO.send(command.getInfoList(), listener);
+        ServerInfo.ANSWERS.send(command.getInfoList(), listener);
     }
 
     @Override

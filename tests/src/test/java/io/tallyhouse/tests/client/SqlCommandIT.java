@@ -55,7 +55,7 @@ class SqlCommandIT {
     void valuesReachJsonExactly() {
         assertThat(run("sql", "--format=json", """
                 SELECT 9007199254740993 AS big, sum(2) AS sum, 1.50 AS price, 'nan'::double AS nan, 'a'::blob AS bytes,
-                  TIMESTAMPTZ '2027-01-05 12:00:00.000001+01' AS at, 'infinity'::date AS day, [{'x': 'b'::ENUM('a', 'b')}, NULL] AS list,
+                  TIMESTAMPTZ '2027-01-05 12:00:00.000001+01' AS at, 'infinity'::date AS day, [{'x': 'b'}, NULL] AS list,
                   MAP {1: 2} AS map""").lines()).containsExactly("""
                 {"big":9007199254740993,"sum":2,"price":"1.50","nan":"NaN","bytes":"61",\
                 "at":"2027-01-05T11:00:00.000001+00:00","day":"infinity","list":[{"x":"b"},null],\

@@ -11,6 +11,7 @@ import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.tests.harness.TestAuthority;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -28,10 +29,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The stock JDBC driver against one node. */
+/** The stock JDBC driver against one node, over TLS. */
 class FlightSqlIT {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(1).with("sql.threads", 1);
+    static final TestCluster CLUSTER =
+            new TestCluster(1).with("sql.threads", 1).withTls(TestAuthority.TRUSTED.issue("IP:127.0.0.1"));
 
     private final Sql sql = Sql.newTenant(CLUSTER);
 
@@ -68,6 +70,15 @@ class FlightSqlIT {
             }
             assertThatThrownBy(() -> statement.executeQuery("SELECT nothing FROM t"))
                     .hasStackTraceContaining("nothing");
+        }
+    }
+
+    @Test
+    void anAccessTokenSignsInToo() throws Exception {
+        try (Connection connection = DriverManager.getConnection(
+                        url() + "&token=" + sql.tenant().token());
+                Statement statement = connection.createStatement()) {
+            assertThat(rows(statement.executeQuery("SELECT 7 AS n"), "n")).containsExactly("7");
         }
     }
 
@@ -128,11 +139,13 @@ class FlightSqlIT {
     }
 
     private static Connection connect(TenantCredentials credentials) throws IOException, SQLException {
-        URI url = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
-        return DriverManager.getConnection(
-                "jdbc:arrow-flight-sql://" + url.getAuthority() + "?useEncryption=false&namespace=app",
-                credentials.clientId(),
-                credentials.clientSecret());
+        return DriverManager.getConnection(url(), credentials.clientId(), credentials.clientSecret());
+    }
+
+    private static String url() throws IOException {
+        URI flight = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
+        return "jdbc:arrow-flight-sql://%s?namespace=app&tlsRootCerts=%s"
+                .formatted(flight.getAuthority(), TestAuthority.TRUSTED.certificate());
     }
 
     private static List<String> rows(ResultSet result, String... columns) throws SQLException {

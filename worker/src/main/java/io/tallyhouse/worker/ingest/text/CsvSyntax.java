@@ -46,7 +46,7 @@ final class CsvSyntax implements EventReader.Syntax {
                 continue;
             }
             if (header.isEmpty()) {
-                header = names(record);
+                readHeader(record);
                 continue;
             }
             if (record.fields().size() != header.size()) {
@@ -70,6 +70,23 @@ final class CsvSyntax implements EventReader.Syntax {
     @Override
     public void close() throws IOException {
         parser.close();
+    }
+
+    /** Excel's line {@code sep=;} is not the header. Spaces after every delimiter of the header are padding throughout. */
+    private void readHeader(Event record) {
+        List<String> names = names(record);
+        if (record.line() == 1 && names.equals(List.of("sep=", ""))) {
+            return;
+        }
+        header = names;
+        if (names.size() > 1
+                && record.fields().stream()
+                        .skip(1)
+                        .map(Event.Field::value)
+                        .allMatch(cell -> cell != null && cell.text().startsWith(" "))) {
+            int trim = CsvParser.Feature.TRIM_SPACES.getMask();
+            parser.overrideFormatFeatures(trim, trim);
+        }
     }
 
     private @Nullable Event record() throws IOException {

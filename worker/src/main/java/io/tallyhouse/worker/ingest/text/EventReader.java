@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader implements AutoCloseable {
     /** How far to look for the start of the first event, and for the end of a CSV header. */
     private static final int HEAD_CHARS = 1 << 20;
+    /** It names options of the parser, which a sender cannot set. */
+    private static final Pattern PARSER_ADVICE = Pattern.compile(": enable `.*");
 
     /** One format's parser. */
     interface Syntax extends Closeable {
@@ -155,7 +158,13 @@ public final class EventReader implements AutoCloseable {
                     case CharacterCodingException _ ->
                         "line %d or a later one has bytes that are not text in the charset, UTF-8 unless you set another, such as charset=windows-1252"
                                 .formatted(line);
-                    case JsonProcessingException bad -> "line %d: %s".formatted(line, bad.getOriginalMessage());
+                    case JsonProcessingException bad ->
+                        "line %d: %s"
+                                .formatted(
+                                        line,
+                                        PARSER_ADVICE
+                                                .matcher(bad.getOriginalMessage())
+                                                .replaceFirst(""));
                     default ->
                         "the events are cut short or damaged near line %d: %s"
                                 .formatted(line, Objects.requireNonNullElse(problem.getMessage(), "unexpected end"));
