@@ -77,7 +77,12 @@ each, of 800,000 snapshots and 180,000 objects, before the third change and with
 So it is CPU and waiting for a core. A deleted object costs each of three nodes about 90 µs: 24 in the catalog's rows, 34 in the
 store's writer, and the rest in index look-ups and RocksDB's compaction, most of it inserting into memtables. At 25,000 a second
 that more than doubled a node's CPU. The worst seconds were the first of each job, so short runs overstate the ratio.
-[Performance](../docs/performance.md) has the full-size result.
+We expected a long run to come nearer the target, but 10 million snapshots still gave 1.78 times.
+
+That run also collected only 6,670 objects a second. It took 88 s, with a slow second 58 s after its start, so a turn probably failed and
+left its table until the lease ended. One table of a million files stopped at 175,000 in the same way. Neither kept its logs, and a third
+run, of one table with the paces raised, collected 16,378 a second with no failure. The cause is unproved; a refused turn is now tried
+three times. [Performance](../docs/performance.md) has the figures.
 
 ## Polling
 

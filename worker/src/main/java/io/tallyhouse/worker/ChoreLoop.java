@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ final class ChoreLoop implements AutoCloseable {
     /** Asking a shard that is down takes until a timeout, so it is left out for this many times as long. */
     private static final int REST_FACTOR = 4;
 
+    private static final int TRIES = 3;
     private static final Duration LEAST_REST = Duration.ofSeconds(1);
 
     /** One bounded turn of work on one table. */
@@ -140,11 +142,28 @@ final class ChoreLoop implements AutoCloseable {
         }
     }
 
+    /** Giving up leaves the table waiting for the rest of its lease, which is too dear for one refusal. */
+    private void runPatiently(TableId table) {
+        for (int tries = 1; ; tries++) {
+            try {
+                plan.job().run(table);
+                return;
+            } catch (RequestException problem) {
+                boolean passing = problem.failure() == Failure.UNAVAILABLE || problem.failure() == Failure.UNKNOWN;
+                if (!passing || tries == TRIES || threads.isShutdown()) {
+                    throw problem;
+                }
+                LOG.info("Trying again to {} table {}: {}", name, table, problem.getMessage());
+                LockSupport.parkNanos(LEAST_REST.toNanos());
+            }
+        }
+    }
+
     private void run(TableId table) {
         Timer.Sample started = Timer.start(metrics);
         String outcome = "failed";
         try {
-            plan.job().run(table);
+            runPatiently(table);
             // A busy table is often due again by now, and should not wait for the next round.
             ask(table.shard());
             outcome = "done";

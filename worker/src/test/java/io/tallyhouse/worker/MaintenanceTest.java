@@ -59,4 +59,20 @@ class MaintenanceTest {
         assertThat(worker.metrics.find("tallyhouse.maintenance.failed.claims").counters())
                 .hasSize(1);
     }
+
+    @Test
+    void aTurnThatIsRefusedOnceDoesNotWaitForItsLease() {
+        TestTable table = warehouse.createTable(Map.of());
+        table.append(table.writer.bytes(new byte[1], 1));
+        table.drop();
+        warehouse.memory.tidy();
+        worker.calls.once("before deleteAll", () -> {
+            throw Failure.UNAVAILABLE.because("the store is busy");
+        });
+
+        try (var _ = Maintenance.start(worker.catalog, worker.store, InstantSource.system(), false, Settings.DEFAULTS, worker.metrics)) {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> warehouse.store.keys().isEmpty());
+        }
+    }
 }
