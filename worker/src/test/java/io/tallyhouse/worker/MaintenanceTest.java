@@ -70,7 +70,8 @@ class MaintenanceTest {
             throw Failure.UNAVAILABLE.because("the store is busy");
         });
 
-        try (var _ = Maintenance.start(worker.catalog, worker.store, InstantSource.system(), false, Settings.DEFAULTS, worker.metrics)) {
+        try (var _ = Maintenance.start(
+                worker.catalog, worker.store, InstantSource.system(), false, Settings.DEFAULTS, worker.metrics)) {
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> warehouse.store.keys().isEmpty());
         }

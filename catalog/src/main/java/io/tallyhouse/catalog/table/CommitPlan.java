@@ -56,7 +56,7 @@ final class CommitPlan {
                 throw Failure.TOO_LARGE.because("a snapshot's summary is over 64 KB");
             }
         }
-        header.setCommit(bare);
+        header.setCommit(bare).setRestore(revived);
         if (!revived) {
             unchecked.putAll(additions);
         }

@@ -83,8 +83,8 @@ final class Committer implements Commits {
     @Override
     public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
         return firstAnswer(table.id(), keys)
-                .orElseGet(() ->
-                        new Restore(tables, pins, table, snapshotId).run(keys, commit -> commit(table, commit, true)));
+                .orElseGet(() -> new Restore(tables, pins, table, snapshotId, pause -> pauseWriters(table.id(), pause))
+                        .run(keys, commit -> commit(table, commit, true)));
     }
 
     @Override
@@ -106,6 +106,11 @@ final class Committer implements Commits {
                 ? already.getHead()
                 : shards.execute(command(target(table)).setAllowWritesMs(duration.toMillis()))
                         .getHead();
+    }
+
+    private Head pauseWriters(TableId table, Duration pause) {
+        return shards.execute(command(target(table)).setPauseWritersMs(pause.toMillis()))
+                .getHead();
     }
 
     private CommitResult commit(TableRef table, Commit commit, boolean revived) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -8,6 +9,7 @@ import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -25,15 +27,25 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
-/** Commits the difference between the head and an earlier snapshot, catching up with writers as it goes. */
+/** Commits the difference between the head and an earlier snapshot. If writers keep overtaking it, it pauses them. */
 final class Restore {
-    private static final int MAX_ATTEMPTS = 50;
+    private static final int ATTEMPTS_BEFORE_PAUSING = 2;
+    private static final int MAX_ATTEMPTS = 10;
+    /** Also how long writers may be kept out if this node dies. */
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+
     private static final Duration LEASE = Duration.ofMinutes(30);
+
+    interface Pauser {
+        /** Returns the head. A duration of zero lets the writers go on. */
+        Head pause(Duration duration);
+    }
 
     private final Tables tables;
     private final Pins pins;
     private final TableRef table;
     private final long snapshotId;
+    private final Pauser pauseWriters;
 
     /** By path, what the snapshot has and {@link #head} lacks, and the other way round. */
     private final Map<String, FileEntry> missing = new LinkedHashMap<>();
@@ -41,7 +53,8 @@ final class Restore {
     private final Set<String> surplus = new LinkedHashSet<>();
     private long head;
 
-    Restore(Tables tables, Pins pins, TableRef table, long snapshotId) {
+    Restore(Tables tables, Pins pins, TableRef table, long snapshotId, Pauser pauseWriters) {
+        this.pauseWriters = pauseWriters;
         this.tables = tables;
         this.pins = pins;
         this.table = table;
@@ -52,9 +65,15 @@ final class Restore {
     CommitResult run(List<RequestKey> keys, Function<Commit, CommitResult> committer) {
         long pin = pins.pin(table, OptionalLong.of(snapshotId), Comparators.min(LEASE, pins.longestLife()))
                 .getNumber();
+        boolean pausing = false;
         try {
+            Stopwatch lastAttempt = Stopwatch.createStarted();
             for (int attempt = 1; ; attempt++) {
-                catchUp(tables.head(table).getSnapshotId());
+                pausing = attempt > ATTEMPTS_BEFORE_PAUSING;
+                Duration pause = Comparators.min(
+                        LONGEST_PAUSE, lastAttempt.elapsed().multipliedBy(2).plusSeconds(1));
+                lastAttempt.reset().start();
+                catchUp((pausing ? pauseWriters.pause(pause) : tables.head(table)).getSnapshotId());
                 // Without the pin, files of the snapshot might have gone unnoticed.
                 pins.find(table.id(), pin);
                 try {
@@ -70,7 +89,10 @@ final class Restore {
                 }
             }
         } finally {
-            release(pin);
+            if (pausing) {
+                endEarly(() -> pauseWriters.pause(Duration.ZERO));
+            }
+            endEarly(() -> pins.release(table.id(), pin));
         }
     }
 
@@ -113,12 +135,12 @@ final class Restore {
                 .build();
     }
 
-    private void release(long pin) {
+    private static void endEarly(Runnable lease) {
         try {
-            pins.release(table.id(), pin);
+            lease.run();
         } catch (RequestException failed) {
             // The lease ends by itself, and this must not hide the commit's outcome.
-            LoggerFactory.getLogger(Restore.class).debug("could not release a restore's pin", failed);
+            LoggerFactory.getLogger(Restore.class).debug("could not end a restore's pin or pause", failed);
         }
     }
 }

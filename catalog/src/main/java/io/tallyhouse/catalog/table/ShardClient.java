@@ -16,8 +16,10 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.replication.Groups;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -27,6 +29,11 @@ import java.util.stream.IntStream;
 final class ShardClient {
     /** How many large commits a request may wait behind before it is refused for now. */
     private static final int MAX_LANDINGS = 20;
+
+    /** Together, about 4 s. */
+    private static final int PAUSED_TRIES = 28;
+
+    private static final Duration PAUSED_WAIT = Duration.ofMillis(10);
 
     private final Groups groups;
     private final ShardCount shardCount;
@@ -112,7 +119,7 @@ final class ShardClient {
     /** A table that is landing another commit makes us help with it, since its sender may have died. */
     private TableReply afterLandings(Target target, long ownStage, Supplier<TableReply> request) {
         for (int landings = 0; landings < MAX_LANDINGS; landings++) {
-            TableReply reply = Refusals.unlessRefused(request.get());
+            TableReply reply = Refusals.unlessRefused(afterPause(request));
             if (reply.getLandingStage() == 0 || reply.getLandingStage() == ownStage) {
                 return reply;
             }
@@ -123,6 +130,19 @@ final class ShardClient {
             }
         }
         throw Failure.UNAVAILABLE.because("the table is busy with large commits");
+    }
+
+    /** Each try is a log entry, so they grow further apart. */
+    private static TableReply afterPause(Supplier<TableReply> request) {
+        TableReply reply = request.get();
+        for (int tries = 1; reply.getPaused(); tries++) {
+            if (tries > PAUSED_TRIES) {
+                throw Failure.UNAVAILABLE.because("the table is being restored");
+            }
+            LockSupport.parkNanos(PAUSED_WAIT.multipliedBy(tries).toNanos());
+            reply = request.get();
+        }
+        return reply;
     }
 
     private TableReply finish(Target target, TableReply progress) {

@@ -231,7 +231,7 @@ final class CommitRulesTest {
     void aRestoreThatKeepsBeingOvertakenIsRefusedOnlyForNow() {
         table.append(table.data("a"));
         var catalog = table.memory.catalog();
-        Restore restore = new Restore(catalog.tables(), catalog.pins(), table.ref, 1);
+        Restore restore = new Restore(catalog.tables(), catalog.pins(), table.ref, 1, _ -> table.head());
 
         assertRefused(
                 Failure.UNAVAILABLE,

@@ -52,6 +52,7 @@ final class TableCommands {
         }
         table.requireNoLanding();
         table.requireReachable(command.getTarget());
+        WriterPauses.check(table, land.getHeader());
         if (land.getStage() != 0) {
             return Stages.begin(table, land);
         }
@@ -87,6 +88,7 @@ final class TableCommands {
                         table,
                         command.getForget().getObjectsList(),
                         command.getForget().getLast());
+            case PAUSE_WRITERS_MS -> reply.setHead(WriterPauses.set(table, command.getPauseWritersMs()));
             case RAISE_FENCE -> reply.setFence(Sweeps.raiseFence(table));
             case FINISH_SWEEP -> Sweeps.finish(table, command.getFinishSweep());
             case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());

@@ -19,6 +19,10 @@ final class TryAgain extends RuntimeException {
         return new TryAgain(TableReply.newBuilder().setRecheckAtIndex(logIndex));
     }
 
+    static TryAgain afterPause() {
+        return new TryAgain(TableReply.newBuilder().setPaused(true));
+    }
+
     TableReply reply() {
         return reply;
     }

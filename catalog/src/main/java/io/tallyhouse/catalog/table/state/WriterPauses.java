@@ -1,0 +1,31 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.catalog.table.proto.CommitHeader;
+import io.tallyhouse.model.catalog.Head;
+
+/**
+ * Holds a busy table's head still for a restore. It only helps the restore win: that still compares and swaps the head,
+ * so a pause may lapse at any time.
+ */
+final class WriterPauses {
+    private WriterPauses() {}
+
+    /** Returns the head that stays. */
+    static Head set(TableEdit table, long durationMs) {
+        if (durationMs == 0) {
+            table.row.clearPausedUntilMs();
+        } else {
+            table.requireNoLanding();
+            table.row.setPausedUntilMs(Math.max(table.row.getPausedUntilMs(), table.now.logTimeMs() + durationMs));
+        }
+        return table.row.getHead();
+    }
+
+    static void check(TableView table, CommitHeader header) {
+        if (table.now.logTimeMs() < table.row.getPausedUntilMs()
+                && header.getCommit().getSnapshotsCount() > 0
+                && !header.getRestore()) {
+            throw TryAgain.afterPause();
+        }
+    }
+}
