@@ -1,12 +1,10 @@
 package io.tallyhouse.gateway;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
-import java.util.Optional;
 
 /** Queries are queued for real, and nobody runs them. */
 record NoWorkers(QueryLedger ledger) implements QueryService {
@@ -28,7 +26,7 @@ record NoWorkers(QueryLedger ledger) implements QueryService {
     }
 
     @Override
-    public Optional<Place> writeRows(Query query, Place from, int limit, JsonGenerator json) {
+    public Rows jsonRows(Query query, Place from, int limit) {
         throw new AssertionError("no query finishes");
     }
 }

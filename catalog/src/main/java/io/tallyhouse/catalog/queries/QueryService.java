@@ -1,9 +1,8 @@
 package io.tallyhouse.catalog.queries;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
-import java.io.IOException;
 import java.util.Optional;
 
 /** What the routes need beyond the {@link QueryLedger}: the parts that know of workers and stored results. */
@@ -12,6 +11,12 @@ public interface QueryService {
     record Place(int page, int row) {
         public static final Place START = new Place(0, 0);
     }
+
+    /**
+     * @param json an object with the fields {@code columns} and {@code rows}
+     * @param next empty at the result's end
+     */
+    record Rows(ByteString json, Optional<Place> next) {}
 
     QueryLedger ledger();
 
@@ -23,6 +28,5 @@ public interface QueryService {
     /** One page of a finished query's result, as an Arrow IPC stream. */
     byte[] arrowPage(Query query, int page);
 
-    /** Writes the fields {@code columns} and {@code rows}, and returns the place after them unless it is the end. */
-    Optional<Place> writeRows(Query query, Place from, int limit, JsonGenerator json) throws IOException;
+    Rows jsonRows(Query query, Place from, int limit);
 }

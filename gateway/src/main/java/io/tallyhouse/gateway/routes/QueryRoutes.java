@@ -11,6 +11,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.catalog.queries.QueryLedger;
@@ -183,16 +184,14 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .map(place -> new Place((int) (place >> Integer.SIZE), place.intValue()))
                 .orElse(Place.START);
         int limit = request.query("pageSize").isPresent() ? Paging.pageSize(request) : Integer.MAX_VALUE;
-        return Response.streamed(json -> {
-            json.writeStartObject();
-            Optional<Place> next = queries.writeRows(query, from, limit, json);
-            if (next.isPresent()) {
-                long place =
-                        (long) next.get().page() << Integer.SIZE | next.get().row();
-                json.writeStringField("next-page-token", paging.token(scope, Longs.toByteArray(place)));
-            }
-            json.writeEndObject();
-        });
+        QueryService.Rows rows = queries.jsonRows(query, from, limit);
+        String opening = rows.next()
+                .map(next -> paging.token(scope, Longs.toByteArray((long) next.page() << Integer.SIZE | next.row())))
+                .map("{\"next-page-token\":\"%s\","::formatted)
+                .orElse("{");
+        return Response.json(ByteString.copyFromUtf8(opening)
+                .concat(rows.json().substring(1))
+                .toByteArray());
     }
 
     private Response arrowPage(Request request) {

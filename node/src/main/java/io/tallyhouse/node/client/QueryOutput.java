@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
+import io.tallyhouse.model.RequestException;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -48,6 +49,9 @@ final class QueryOutput {
         try {
             result = query.await(
                     REFRESH, status -> progress(status, waited.elapsed().toSeconds(), terminal, notes));
+        } catch (RequestException failed) {
+            // An error may quote a row.
+            throw failed.failure().because(RowFormat.printable(failed.getMessage(), "\n"), failed);
         } finally {
             notes.print(terminal ? CLEAR_LINE : "");
             notes.flush();

@@ -44,7 +44,7 @@ record SqlShell(String tenant, Consumer<String> run, Runnable cancel) {
             return true;
         } catch (RequestException failed) {
             if (!Thread.interrupted()) {
-                reader.getTerminal().writer().println("error: " + RowFormat.printable(failed.getMessage(), "\n"));
+                reader.getTerminal().writer().println("error: " + failed.getMessage());
             }
         }
         return true;

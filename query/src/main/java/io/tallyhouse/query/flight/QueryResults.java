@@ -9,6 +9,7 @@ import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.VectorUnloader;
@@ -51,8 +52,11 @@ final class QueryResults {
                 VectorSchemaRoot.create(schema(query, sink.listener()::isCancelled), sink.memory())) {
             sink.listener().start(sent);
             for (int page = 0; page < query.await().pages(); page++) {
-                try (ArrowStreamReader stored =
-                        new ArrowStreamReader(new ByteArrayInputStream(query.arrowPage(page)), sink.memory())) {
+                byte[] bytes = query.arrowPage(page);
+                // The unused buffer makes the page count against the tenant's memory while a slow client holds it.
+                try (ArrowBuf _ = sink.memory().buffer(bytes.length);
+                        ArrowStreamReader stored =
+                                new ArrowStreamReader(new ByteArrayInputStream(bytes), sink.memory())) {
                     copy(stored, sent, sink);
                 }
             }

@@ -1,11 +1,15 @@
 package io.tallyhouse.query.flight;
 
-import com.google.common.collect.ConcurrentHashMultiset;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.apache.arrow.flight.BackpressureStrategy;
 import org.apache.arrow.flight.CallStatus;
@@ -35,7 +39,8 @@ final class Streams {
 
     private final BufferAllocator memory;
     private final Executor threads;
-    private final Multiset<String> openByTenant = ConcurrentHashMultiset.create();
+    private final Multiset<String> openByTenant = HashMultiset.create();
+    private final Map<String, BufferAllocator> memoryByTenant = new HashMap<>();
 
     Streams(BufferAllocator memory, Executor threads) {
         this.memory = memory;
@@ -52,17 +57,31 @@ final class Streams {
         pace.register(listener);
         threads.execute(() -> {
             try {
-                if (openByTenant.add(tenant.name(), 1) >= MAX_PER_TENANT) {
-                    throw Failure.UNAVAILABLE.because(
-                            "this tenant has %d open streams on this node".formatted(MAX_PER_TENANT));
+                BufferAllocator share = open(tenant.name());
+                try {
+                    source.sendTo(new Sink(listener, pace, share));
+                } finally {
+                    close(tenant.name());
                 }
-                source.sendTo(new Sink(listener, pace, memory));
                 listener.completed();
             } catch (IOException | RuntimeException failure) {
                 listener.error(Statuses.of(failure));
-            } finally {
-                openByTenant.remove(tenant.name());
             }
         });
+    }
+
+    /** A tenant's streams share at most half of the memory. */
+    private synchronized BufferAllocator open(String tenant) {
+        if (openByTenant.count(tenant) >= MAX_PER_TENANT) {
+            throw Failure.UNAVAILABLE.because("this tenant has %d open streams on this node".formatted(MAX_PER_TENANT));
+        }
+        openByTenant.add(tenant);
+        return memoryByTenant.computeIfAbsent(tenant, _ -> memory.newChildAllocator(tenant, 0, memory.getLimit() / 2));
+    }
+
+    private synchronized void close(String tenant) {
+        if (openByTenant.remove(tenant, 1) == 1) {
+            requireNonNull(memoryByTenant.remove(tenant)).close();
+        }
     }
 }

@@ -10,15 +10,29 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /**
  * Queries' results in the object store, as {@code results/QUERY.TENANT/RUN/PAGE}. No table has that location, so no
  * storage credential reaches them. A query's id starts with its time, so the oldest are listed first.
  */
-public record Results(ObjectStore store, long maxBytes) {
+public final class Results {
     private static final String ROOT = ObjectStore.QUERY_RESULTS;
     private static final int LISTED = 1000;
+    private static final int USUAL_PAGE_BYTES = 1 << 20;
+
+    private final ObjectStore store;
+    private final long maxBytes;
+    /** Decoding takes a core from commits, and an unusual page takes tens of megabytes, so few do either at once. */
+    private final Semaphore decoders = new Semaphore(2, true);
+
+    public Results(ObjectStore store, long maxBytes) {
+        this.store = store;
+        this.maxBytes = maxBytes;
+    }
 
     /** Each has its own directory, so that a worker that has lost its query cannot spoil its successor's result. */
     public PageWriter writer(QueryId id) {
@@ -26,9 +40,21 @@ public record Results(ObjectStore store, long maxBytes) {
         return new PageWriter(run, maxBytes, (page, bytes) -> store.put(key(id, run, page), bytes.newInput()));
     }
 
-    public byte[] read(Query query, int page) {
+    public <T> T read(Query query, int page, Function<byte[], T> decoder) {
         StoredObject object = store.stat(key(query.getId(), query.getResult().getRun(), page))
                 .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
+        Optional<byte[]> usual = Optional.of(object)
+                .filter(_ -> object.size() <= USUAL_PAGE_BYTES)
+                .map(this::bytesOf);
+        decoders.acquireUninterruptibly();
+        try {
+            return decoder.apply(usual.orElseGet(() -> bytesOf(object)));
+        } finally {
+            decoders.release();
+        }
+    }
+
+    private byte[] bytesOf(StoredObject object) {
         try (InputStream content = store.read(object, 0, object.size())) {
             return content.readAllBytes();
         } catch (IOException failed) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.query.service;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryService;
@@ -13,10 +12,10 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.Engine;
 import io.tallyhouse.query.results.JsonRows;
 import io.tallyhouse.query.results.Results;
-import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 
@@ -74,16 +73,16 @@ public final class Queries implements QueryService, AutoCloseable {
 
     @Override
     public byte[] arrowPage(Query query, int page) {
-        return results.read(query, page);
+        return results.read(query, page, Function.identity());
     }
 
     @Override
-    public Optional<Place> writeRows(Query query, Place from, int limit, JsonGenerator json) throws IOException {
-        boolean more = JsonRows.write(results.read(query, from.page()), from.row(), limit, memory, json);
-        return more
-                ? Optional.of(new Place(from.page(), from.row() + limit))
-                : Optional.of(new Place(from.page() + 1, 0))
-                        .filter(next -> next.page() < query.getResult().getPages());
+    public Rows jsonRows(Query query, Place from, int limit) {
+        JsonRows.Part part = results.read(query, from.page(), page -> JsonRows.of(page, from.row(), limit, memory));
+        Place next = part.nextRow().map(row -> new Place(from.page(), row)).orElse(new Place(from.page() + 1, 0));
+        return new Rows(
+                part.json(),
+                Optional.of(next).filter(_ -> next.page() < query.getResult().getPages()));
     }
 
     @Override

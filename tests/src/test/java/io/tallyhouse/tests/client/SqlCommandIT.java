@@ -93,6 +93,21 @@ class SqlCommandIT {
     }
 
     @Test
+    void aSmallResultThatIsHugeAsJsonComesInBoundedPagesOrIsRefused() {
+        String value = "{'%s': true}".formatted("n".repeat(30_000));
+        String id = tenant.queries()
+                .run("SELECT " + value + " AS s FROM range(300)")
+                .id();
+
+        assertThat(tenant.rest().pages(tenant.prefix().to("queries", id, "rows")))
+                .extracting(page -> page.get("rows").size())
+                .hasSize(3)
+                .satisfies(sizes ->
+                        assertThat(sizes.stream().mapToInt(size -> size).sum()).isEqualTo(300));
+        run("sql", "SELECT list(" + value + ") AS s FROM range(100000)").failsWith(1, "too large for JSON");
+    }
+
+    @Test
     void anInterruptCancelsTheQuery() throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
