@@ -3,14 +3,17 @@ package io.tallyhouse.tests.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.AuditEntry;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.node.config.ConfigFile;
 import io.tallyhouse.node.config.NodeConfig;
+import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.tests.harness.Load;
 import io.tallyhouse.tests.harness.TestAuthority;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -18,9 +21,14 @@ import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -252,11 +260,39 @@ class AccessIT {
     }
 
     @Test
+    void flightSqlOverTlsKeepsToItsCredentialsTenantRoleAndLife() throws Exception {
+        World world = cast.intruder();
+        TenantCredentials reader =
+                world.operator().access(world.credentials.name()).create("flight", TenantRole.READ);
+        World.SECRETS.add(reader.clientSecret());
+        String url = "jdbc:arrow-flight-sql://%s?useSystemTrustStore=false&tlsRootCerts=%s"
+                .formatted(flightUrl().getAuthority(), TestAuthority.TRUSTED.certificate());
+        Connection connection = DriverManager.getConnection(url, reader.clientId(), reader.clientSecret());
+        try (Statement sql = connection.createStatement()) {
+            try (ResultSet rows = sql.executeQuery("SELECT name FROM app.events WHERE id = 1")) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getString(1)).isEqualTo(world.mark);
+            }
+            assertThatThrownBy(() -> sql.executeUpdate("INSERT INTO app.events VALUES (9, 'x')"))
+                    .hasMessageMatching("(?s).*(read|role).*");
+
+            world.revoke("flight");
+
+            assertThatThrownBy(() -> sql.executeQuery("SELECT 1")).hasMessageContaining("not valid");
+        } finally {
+            // The driver tells the server that it is closing, and is refused that too.
+            catchThrowable(connection::close);
+        }
+        assertThat(world.table.head().snapshotId()).isEqualTo(2);
+    }
+
+    @Test
     void everyPortSpeaksOnlyTlsAndANewCertificateIsTakenUpWhileServing() throws Exception {
         TestNode node = CLUSTER.nodes().getFirst();
         List<Integer> ports = List.of(
                 node.url().getPort(),
                 node.s3Url().getPort(),
+                flightUrl().getPort(),
                 NodeConfig.read(CLUSTER.directory().resolve("node1.properties"))
                         .peerListenAddress()
                         .getPort());
@@ -281,6 +317,10 @@ class AccessIT {
                     .until(() ->
                             !certificateAt(port, TestAuthority.TRUSTED.trust()).equals(old));
         }
+    }
+
+    private static URI flightUrl() throws IOException {
+        return ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
     }
 
     private static String certificateAt(int port, SSLContext trust) throws IOException {
