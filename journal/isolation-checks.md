@@ -9,7 +9,14 @@ the owner sends it, with the least role that the reference states, and must get 
 "Learns nothing" is a comparison. The reply for the owner's id must equal that for a deleted tenant's, in status, header
 names and body. "Changes nothing" compares all that the owner can list, before and after.
 
-The walk found no leak. MUTATIONS
+The walk found no leak. To see that it can, four faults were put into one build:
+
+| fault | checks that failed |
+|---|---|
+| a UUID is not held to the caller's tenant | 7 |
+| page tokens are not signed for a tenant | 5 |
+| the store ignores that credentials are read-only | 7 |
+| the sign-in form is logged | 1 |
 
 ## What reading found
 
@@ -29,6 +36,7 @@ The fuzzers are seeded tests with an oracle, not searches for a crash. `-Dfuzz.s
 | node frames and the handshake | what is parsed is what was sent; no damage admits a stranger or changes who is heard |
 | log recovery | no wrong entry, and none lost unless the replica is put in doubt; a second recovery agrees with the first |
 
-FUZZ
+A run at 30 times the usual size found nothing to fix: 4,500 damaged logs, 90,000 handshakes, and 150,000 rounds for each
+form of S3 upload. They mutate at random, with no guidance from coverage.
 
 Messages behind the handshake are Protocol Buffers from nodes that hold the cluster's secret. Their contents are not fuzzed.

@@ -43,3 +43,8 @@ its files until it has one. A node cannot tell that from being cut off, so there
 
 It stays in each node's file, which the node reads every second. In the catalog it could be changed with one request, but
 the operator is needed most when there is no quorum.
+
+## Checked
+
+`AccessIT` runs with a lease of 4 s. It passed once with the default too (`-Daccess.lease-seconds=50`): a node whose peers
+were paused right after a revocation refused both ports 50 s later.
