@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+      <version>1.4</version>
+    </dependency>
+    <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-node</artifactId>
       <version>${project.version}</version>

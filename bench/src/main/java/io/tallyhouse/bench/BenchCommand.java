@@ -18,6 +18,7 @@ import picocli.CommandLine.Spec;
             SteadyBench.class,
             CleanupBench.class,
             IngestBench.class,
+            QueryBench.class,
             LoadBench.class,
             IcebergBench.class
         },

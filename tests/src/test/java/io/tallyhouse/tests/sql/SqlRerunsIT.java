@@ -1,0 +1,172 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.model.Failure.CONFLICT;
+import static io.tallyhouse.model.Failure.UNAVAILABLE;
+import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.tests.harness.Events;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+
+/** Statements that are run again, or that others overtake. */
+class SqlRerunsIT extends SqlTest {
+    private static final Map<String, String> KEEP_HEAD_ONLY = Map.of("history.expire.max-snapshots-to-keep", "1");
+
+    @Test
+    void aRerunReadsTheSameRowsAfterCompactionExpirySchemaChangesAndADrop() {
+        Table table = tenant.createTable(name("t"), Events.SCHEMA, PartitionSpec.unpartitioned(), KEEP_HEAD_ONLY);
+        LongStream.range(0, 3).forEach(id -> table.append(Events.rows(id)));
+        run("CREATE VIEW v AS SELECT id FROM t");
+        TestEngine.Query query = streaming.query(tenant, "SELECT count(*), sum(id) FROM v WHERE id < 100");
+        query.afterSave = () -> streaming.children().forEach(ProcessHandle::destroyForcibly);
+        assertFails(UNAVAILABLE, "killed", query::attempt);
+
+        List<String> pinned = table.files().paths();
+        appendCrowd(table);
+        await().atMost(PATIENCE).until(() -> table.files().paths().stream().noneMatch(pinned::contains));
+        await().atMost(PATIENCE).until(() -> table.snapshots().count() == 1);
+        table.updateSchema(schema -> schema.renameColumn("id", "former"));
+        table.updateSchema(schema -> schema.addColumn("id", Types.StringType.get()));
+        List.of("DROP VIEW v", "DROP TABLE t", "CREATE TABLE t AS SELECT 5 AS id", "CREATE VIEW v AS SELECT 6 AS id")
+                .forEach(this::run);
+
+        await().atMost(PATIENCE)
+                .ignoreExceptionsInstanceOf(RequestException.class)
+                .until(() -> query.attempt().isQuery());
+        assertThat(query.rows()).containsExactly("3|3");
+    }
+
+    @Test
+    void aWriteHappensOnceHoweverOftenItIsAttempted() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        for (String sql : List.of(
+                "INSERT INTO t VALUES (10)",
+                "UPDATE t SET n = n + 1",
+                "CREATE OR REPLACE TABLE t AS SELECT n + 1 AS n FROM t",
+                "CREATE OR REPLACE TABLE t AS SELECT n + 1 AS n, 0 AS m FROM t",
+                "ALTER TABLE t RENAME m TO k",
+                "CREATE TABLE u AS FROM t",
+                "CREATE VIEW v AS FROM u",
+                "CREATE OR REPLACE VIEW v AS SELECT n FROM u",
+                "DROP TABLE t",
+                "ALTER TABLE u RENAME TO t",
+                "CREATE TABLE u (n INT)")) {
+            TestEngine.Query query = engine.query(tenant, sql);
+            query.afterSaveBeforeCommit = SqlRerunsIT::die;
+            assertFails(UNAVAILABLE, "died", query::attempt);
+            long rows = query.attempt().rows();
+
+            assertThat(query.attempt().rows()).as(sql).isEqualTo(rows);
+            assertThat(query.finish().rows()).as(sql).isEqualTo(rows);
+        }
+        assertRows("SELECT n, k FROM t", "4|0", "13|0");
+    }
+
+    @Test
+    void aCommitTooLargeForTheCheckpointStillHappensOnce() {
+        run("CREATE TABLE t (part INTEGER, text VARCHAR) PARTITIONED BY (part) WITH ('compaction.enabled' = 'false')");
+        TestEngine.Query query = engine.query(tenant, "INSERT INTO t SELECT range, md5(range::TEXT) FROM range(200)");
+        query.attempt();
+
+        assertThat(query.checkpoint.size()).isLessThan(1000);
+        assertThat(query.finish().rows()).isEqualTo(200);
+        assertThat(table("t").head().snapshotId()).isEqualTo(1);
+        assertRows("SELECT count(*) FROM t", "200");
+    }
+
+    @Test
+    void aLongWriteLandsOverAppendsAndNewColumnsWhileCompactionYields() {
+        Table table = Events.create(tenant, "t");
+        LongStream.range(0, 3).forEach(id -> table.append(Events.rows(id)));
+        List<DataFile> read = table.files().dataFiles();
+        TestEngine.Query query = engine.query(tenant, "UPDATE t SET id = id - 100");
+        query.afterSave = () -> {
+            appendCrowd(table);
+            await().atMost(PATIENCE).until(() -> table.head().totalDataFiles() < 20);
+            Commit replace = Commit.replace(
+                            table.write(Events.rows(0)), List.of(read.getFirst().location()))
+                    .readAt(3);
+            assertFails(CONFLICT, "a running write has reserved it", () -> table.commit(replace));
+        };
+        query.beforeCommit = () -> table.updateSchema(schema -> schema.addColumn("added", Types.LongType.get()));
+
+        assertThat(query.finish().rows()).isEqualTo(3);
+        assertRows("SELECT count(*), count(*) FILTER (id < 0), count(added) FROM t", "73|3|0");
+    }
+
+    @Test
+    void aWriteThatLosesAConflictStartsOver() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        TestEngine.Query update = engine.query(tenant, "UPDATE t SET n = n * 10");
+        update.beforeCommit = () -> run("UPDATE t SET n = n + 1");
+        update.finish();
+        assertRows("FROM t", "20");
+
+        TestEngine.Query reshape = engine.query(tenant, "CREATE OR REPLACE TABLE t AS SELECT n, -n AS m FROM t");
+        reshape.beforeCommit = () -> run("INSERT INTO t VALUES (7)");
+        reshape.finish();
+        assertRows("FROM t", "20|-20", "7|-7");
+
+        TestEngine.Query insert = engine.query(tenant, "INSERT INTO t VALUES (1, 2)");
+        insert.beforeCommit = () -> run("CREATE OR REPLACE TABLE t (n VARCHAR, m VARCHAR)");
+        insert.finish();
+        assertRows("SELECT n || m FROM t", "12");
+    }
+
+    @Test
+    void aReplacementKeepsWhatWasAppendedAfterItsSnapshot() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        TestEngine.Query replace = engine.query(tenant, "CREATE OR REPLACE TABLE t AS SELECT -n AS n FROM t");
+        replace.beforeCommit = () -> run("INSERT INTO t VALUES (7)");
+        replace.finish();
+
+        assertRows("FROM t", "-1", "7");
+    }
+
+    @Test
+    void aCancelledWriteReportsProgressUntilThenAndLeavesNoTrace() throws InterruptedException {
+        run("CREATE TABLE t AS SELECT 1::BIGINT AS n");
+        run("CREATE TABLE numbers AS FROM range(20000000)");
+        TestEngine.Query refused = engine.query(tenant, "DELETE FROM t");
+        refused.beforeCommit = SqlRerunsIT::die;
+        assertFails(UNAVAILABLE, "died", refused::finish);
+
+        TestEngine.Query query = engine.query(
+                tenant, "INSERT INTO t SELECT count(*) FROM numbers WHERE md5(repeat(range::TEXT, 1000)) = ''");
+        CompletableFuture<Object> ended = new CompletableFuture<>();
+        Thread runner = Thread.startVirtualThread(() -> ended.completeAsync(query::finish, Runnable::run));
+        try {
+            await().atMost(PATIENCE).until(() -> query.progress > 0);
+        } finally {
+            runner.interrupt();
+        }
+        runner.join();
+
+        assertThatThrownBy(ended::join).hasRootCauseInstanceOf(InterruptedException.class);
+        assertRows("FROM t", "1");
+    }
+
+    /** Enough files at once for compaction to come. */
+    private static void appendCrowd(Table table) {
+        table.commit(Commit.append(LongStream.range(3, 73)
+                .parallel()
+                .mapToObj(id -> table.write(Events.rows(id)).getFirst())
+                .toList()));
+    }
+
+    private static void die() {
+        throw UNAVAILABLE.because("the worker died");
+    }
+}
