@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.query.engine.sandbox.Disk;
 import io.tallyhouse.query.engine.sandbox.Limits;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.sandbox.Sandboxes;
@@ -34,15 +35,17 @@ public final class DuckEngine implements Engine {
 
     private DuckEngine(Settings settings, Path directory, InstantSource clock) throws IOException {
         Duration cacheLife = settings.get(EngineSettings.CACHE_LIFE);
+        Disk disk = new Disk(directory, settings.get(EngineSettings.RESERVED_BYTES));
         Limits limits = new Limits(
                 settings.get(EngineSettings.MEMORY_BYTES),
                 Math.min(
                         settings.get(EngineSettings.THREADS),
                         Runtime.getRuntime().availableProcessors()),
                 settings.get(EngineSettings.DISK_BYTES),
+                disk,
                 settings.get(EngineSettings.CONFINE));
-        this.cache =
-                new FileCache(directory.resolve("cache"), settings.get(EngineSettings.CACHE_BYTES), cacheLife, clock);
+        this.cache = new FileCache(
+                directory.resolve("cache"), settings.get(EngineSettings.CACHE_BYTES), disk, cacheLife, clock);
         this.sandboxes = new Sandboxes(
                 directory.resolve("children"), limits, settings.get(EngineSettings.IDLE_PROCESSES), cacheLife, clock);
         this.prunes = settings.get(EngineSettings.PRUNE);

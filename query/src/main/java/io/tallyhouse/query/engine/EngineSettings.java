@@ -12,6 +12,8 @@ public final class EngineSettings {
             Setting.count("sql.threads", 8, "Threads for one statement; never more than the machine has cores");
     public static final Setting<Long> DISK_BYTES =
             Setting.bytes("sql.disk-bytes", 32L << 30, "Disk for what one statement spills and writes");
+    public static final Setting<Long> RESERVED_BYTES =
+            Setting.bytes("sql.reserved-bytes", 2L << 30, "Free disk space that SQL's cache and spills leave alone");
     public static final Setting<Duration> MAX_TIME =
             Setting.seconds("sql.max-seconds", 86_400, "How long one attempt at a statement may run");
     public static final Setting<Long> CACHE_BYTES =
@@ -28,7 +30,16 @@ public final class EngineSettings {
             Setting.flag("sql.prune", true, "Whether a query skips the files that its filters rule out");
 
     public static final List<Setting<?>> ALL = List.of(
-            MEMORY_BYTES, THREADS, DISK_BYTES, MAX_TIME, CACHE_BYTES, CACHE_LIFE, IDLE_PROCESSES, CONFINE, PRUNE);
+            MEMORY_BYTES,
+            THREADS,
+            DISK_BYTES,
+            RESERVED_BYTES,
+            MAX_TIME,
+            CACHE_BYTES,
+            CACHE_LIFE,
+            IDLE_PROCESSES,
+            CONFINE,
+            PRUNE);
 
     private EngineSettings() {}
 }

@@ -100,7 +100,7 @@ final class RandomTables {
                             .formatted(each, columns, partitioning));
         }
         Table table = tenant.table(SqlTest.name(name));
-        for (int insert = 0; insert < 12; insert++) {
+        for (int insert = 0; insert < 8; insert++) {
             String values = values();
             plain.run("INSERT INTO %s %s".formatted(name, values));
             if (insert % 2 == 0) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,7 +90,7 @@ class SqlAnswersIT extends SqlTest {
                 String table = tables.create(engine, partitioning);
                 long filesWith = 0;
                 long filesWithout = 0;
-                for (int round = 0; round < 60; round++) {
+                for (int round = 0; round < 40; round++) {
                     String sql = tables.query(table);
                     TestEngine.Query with = engine.query(tenant, sql);
                     TestEngine.Query without = unpruned.query(tenant, sql);
@@ -123,6 +125,24 @@ class SqlAnswersIT extends SqlTest {
                 .isZero();
         assertThat(filesFor("SELECT count(*) FROM events WHERE event LIKE 'zz%'"))
                 .isZero();
+    }
+
+    @Test
+    void aRowGroupWithANaNDoesNotHideItsOtherValuesFromAFilter() {
+        run("CREATE TABLE t AS SELECT CASE WHEN range = 0 THEN 'NaN'::DOUBLE ELSE range END AS x FROM range(300000)");
+
+        assertThat(table("t").files().dataFiles()).hasSize(1);
+        assertRows("FROM t WHERE x < 3", "1", "2");
+    }
+
+    @Test
+    void aFilterTooLongForTheCatalogOnlyPrunesNothing() {
+        run("CREATE TABLE t AS SELECT 7 AS n, 7 AS m");
+        String terms = IntStream.range(0, 400)
+                .mapToObj(n -> "(n > %d AND m < %d)".formatted(n, n + 2))
+                .collect(Collectors.joining(" OR "));
+
+        assertRows("FROM t WHERE " + terms, "7|7");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.tallyhouse.model.Failure.FORBIDDEN;
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.TOO_LARGE;
+import static io.tallyhouse.model.Failure.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +106,19 @@ class SqlGuardsIT extends SqlTest {
             assertThat(tight.rows(tenant, "SELECT 1")).containsExactly("1");
             assertThat(tight.files("children"))
                     .noneMatch(file -> file.toString().matches(".*/(spill|outputs)/.*"));
+        }
+    }
+
+    @Test
+    void leavesTheDisksReserveAloneAndStillAnswers() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        try (TestEngine cramped = new TestEngine(scratch, Map.of("sql.reserved-bytes", 1L << 60))) {
+            assertThat(cramped.rows(tenant, "FROM t")).containsExactly("1");
+            assertThat(cramped.files("cache")).isEmpty();
+            assertFails(
+                    UNAVAILABLE,
+                    "sql.reserved-bytes",
+                    () -> cramped.run(tenant, "CREATE TABLE u AS SELECT md5(range::TEXT) FROM range(1000000000)"));
         }
     }
 

@@ -136,6 +136,16 @@ class SqlRerunsIT extends SqlTest {
     }
 
     @Test
+    void twoReplacementsOfAnEmptyTableDoNotAddUp() {
+        run("CREATE TABLE t (n INTEGER)");
+        TestEngine.Query replace = engine.query(tenant, "CREATE OR REPLACE TABLE t AS SELECT 1 AS n");
+        replace.beforeCommit = () -> run("CREATE OR REPLACE TABLE t AS SELECT 2 AS n");
+        replace.finish();
+
+        assertRows("FROM t", "1");
+    }
+
+    @Test
     void aCancelledWriteReportsProgressUntilThenAndLeavesNoTrace() throws InterruptedException {
         run("CREATE TABLE t AS SELECT 1::BIGINT AS n");
         run("CREATE TABLE numbers AS FROM range(20000000)");

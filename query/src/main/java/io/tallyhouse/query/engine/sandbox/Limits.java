@@ -6,7 +6,7 @@ package io.tallyhouse.query.engine.sandbox;
  * @param memoryBytes for DuckDB's own accounts, beyond which it spills or fails
  * @param confined whether the kernel guards it too, and not only DuckDB
  */
-public record Limits(long memoryBytes, int threads, long diskBytes, boolean confined) {
+public record Limits(long memoryBytes, int threads, long diskBytes, Disk disk, boolean confined) {
     static final long HEAP_BYTES = 256 << 20;
 
     /** DuckDB does not count all that it allocates. Past this, the process is ended. */

@@ -20,6 +20,8 @@ final class Lockdown {
                 "SET temp_directory = '%s/spill'".formatted(Sandbox.SCRATCH),
                 "SET max_temp_directory_size = '%d bytes'".formatted(limits.diskBytes()),
                 "SET GLOBAL parquet_metadata_cache = true",
+                // The kernel caches the files already.
+                "SET GLOBAL enable_external_file_cache = false",
                 // It would read a column as a geometry because of a note in the footer.
                 "SET GLOBAL enable_geoparquet_conversion = false",
                 "SET allowed_directories = ['%s/', '%s/']".formatted(Sandbox.INPUTS, Sandbox.SCRATCH),

@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -31,11 +33,14 @@ public final class Sandbox {
     static final String SCRATCH = "scratch";
     static final String LIBRARY = "libduckdb.so";
 
+    private static final long HARMLESS_DISK_BYTES = 16 << 20;
+
     private final Process process;
     private final Path home;
     private final Limits limits;
     private final Channel channel;
     private final CompletableFuture<Reply> lockedDown;
+    private final Queue<CompletableFuture<Reply>> posted = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Reply> ready;
     private volatile Consumer<Report> scans = _ -> {};
     private volatile Instant forgetBy = Instant.MAX;
@@ -67,6 +72,11 @@ public final class Sandbox {
                 .toStringUtf8();
     }
 
+    /** Does not wait. If it fails, the next call fails with its error. */
+    public void post(String sql) {
+        posted.add(channel.ask(Order.newBuilder().setRun(script(List.of(sql)))));
+    }
+
     /** Outside the statement's transaction, and at any time. */
     public String runAside(String sql) {
         return call(Order.newBuilder().setRunAside(script(List.of(sql))))
@@ -74,8 +84,9 @@ public final class Sandbox {
                 .toStringUtf8();
     }
 
+    /** Does not wait either. */
     public void declare(Stream stream) {
-        call(Order.newBuilder().setDeclare(stream));
+        posted.add(channel.ask(Order.newBuilder().setDeclare(stream)));
     }
 
     /** Writes a query's result as an Arrow stream, and returns its number of rows. */
@@ -112,10 +123,13 @@ public final class Sandbox {
 
     /** Ends the process if it has taken more than it may. */
     public void enforceLimits() {
+        long diskBytes = Usage.diskBytes(resolve(SCRATCH));
         if (Usage.residentBytes(process) > limits.residentBytes()) {
             kill(Failure.TOO_LARGE.because("the statement needs more memory than sql.memory-bytes allows"));
-        } else if (Usage.diskBytes(resolve(SCRATCH)) > limits.diskBytes()) {
+        } else if (diskBytes > limits.diskBytes()) {
             kill(Failure.TOO_LARGE.because("the statement needs more disk than sql.disk-bytes allows"));
+        } else if (diskBytes > HARMLESS_DISK_BYTES && limits.disk().spareBytes() < 0) {
+            kill(Failure.UNAVAILABLE.because("the worker's disk has less free than sql.reserved-bytes"));
         }
     }
 
@@ -128,6 +142,11 @@ public final class Sandbox {
         return channel.isOpen() && now.isBefore(forgetBy);
     }
 
+    /** Whether it has kept memory that a large statement took. */
+    boolean isBloated() {
+        return Usage.residentBytes(process) > 2 * Limits.HEAP_BYTES;
+    }
+
     /** Fails unless the guards are up and the last statement has been undone. */
     void awaitReady() {
         await(lockedDown);
@@ -136,6 +155,7 @@ public final class Sandbox {
 
     void reset() {
         scans = _ -> {};
+        posted.clear();
         Usage.delete(resolve(OUTPUTS));
         ready = channel.ask(Order.newBuilder().setReset(true));
     }
@@ -148,7 +168,11 @@ public final class Sandbox {
     }
 
     private Reply call(Order.Builder order) {
-        return await(channel.ask(order));
+        CompletableFuture<Reply> reply = channel.ask(order);
+        for (CompletableFuture<Reply> earlier = posted.poll(); earlier != null; earlier = posted.poll()) {
+            await(earlier);
+        }
+        return await(reply);
     }
 
     private Reply await(CompletableFuture<Reply> pending) {

@@ -4,6 +4,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * first statement on there is a spare that has served nobody.
  */
 public final class Sandboxes implements AutoCloseable {
-    private record Idle(String tenantId, Sandbox sandbox) {}
+    private record Idle(String tenantId, Sandbox sandbox, Instant since) {}
+
+    private static final Duration LONGEST_BLOAT = Duration.ofSeconds(10);
 
     private final Launcher launcher;
     private final InstantSource clock;
@@ -56,7 +59,7 @@ public final class Sandboxes implements AutoCloseable {
         sandbox.reset();
         Idle surplus;
         synchronized (this) {
-            idleNewestFirst.addFirst(new Idle(tenantId, sandbox));
+            idleNewestFirst.addFirst(new Idle(tenantId, sandbox, clock.instant()));
             surplus = idleNewestFirst.size() > maxIdle ? idleNewestFirst.removeLast() : null;
         }
         if (surplus != null) {
@@ -64,9 +67,13 @@ public final class Sandboxes implements AutoCloseable {
         }
     }
 
-    /** Ends the idle ones whose time is up. */
+    /** Ends the idle ones whose time is up, or that sit on much memory. */
     public void sweep() {
-        removeIdle(each -> !each.sandbox().isUsableAt(clock.instant())).forEach(each -> discard(each.sandbox()));
+        Instant now = clock.instant();
+        removeIdle(each -> !each.sandbox().isUsableAt(now)
+                        || (now.isAfter(each.since().plus(LONGEST_BLOAT))
+                                && each.sandbox().isBloated()))
+                .forEach(each -> discard(each.sandbox()));
     }
 
     public synchronized int count() {

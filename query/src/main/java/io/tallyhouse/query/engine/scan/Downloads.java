@@ -43,7 +43,7 @@ final class Downloads {
                 .boxed()
                 .toList();
         try (FileChannel local = FileChannel.open(cached.path, CREATE, WRITE)) {
-            Parallel.map(offsets, RANGES_OF_A_FILE, offset -> copy(file, offset, storage, local));
+            Parallel.map(offsets, RANGES_OF_A_FILE, offset -> Patiently.run(() -> copy(file, offset, storage, local)));
         }
         Files.setLastModifiedTime(cached.path, LONG_AGO);
     }

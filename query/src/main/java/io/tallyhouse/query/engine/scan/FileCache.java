@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.google.common.collect.Comparators;
+import io.tallyhouse.query.engine.sandbox.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ public final class FileCache {
 
     private final Path directory;
     private final long capacityBytes;
+    private final Disk disk;
     private final Duration life;
     private final InstantSource clock;
     private final Downloads downloads = new Downloads();
@@ -34,9 +36,11 @@ public final class FileCache {
     private long heldBytes;
     private long totalBytes;
 
-    public FileCache(Path directory, long capacityBytes, Duration life, InstantSource clock) throws IOException {
+    public FileCache(Path directory, long capacityBytes, Disk disk, Duration life, InstantSource clock)
+            throws IOException {
         this.directory = Files.createDirectories(directory);
         this.capacityBytes = capacityBytes;
+        this.disk = disk;
         this.life = life;
         this.clock = clock;
     }
@@ -51,6 +55,7 @@ public final class FileCache {
         List.copyOf(idleInOrderOfEviction).stream()
                 .filter(file -> !now.isBefore(file.keptUntil))
                 .forEach(this::evict);
+        makeRoom();
     }
 
     long capacityBytes() {
@@ -72,9 +77,7 @@ public final class FileCache {
                 .filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id())))
                 .mapToLong(this::charge)
                 .sum();
-        return heldBytes + moreBytes <= capacityBytes - capacityBytes / 4
-                ? Optional.of(hold(wanted))
-                : Optional.empty();
+        return heldBytes + moreBytes <= roomBytes() / 4 * 3 ? Optional.of(hold(wanted)) : Optional.empty();
     }
 
     /** It never waits for room, since the room may be held by a part of the same query that waits for this one. */
@@ -118,8 +121,22 @@ public final class FileCache {
         return Math.max(file.sizeBytes(), capacityBytes / MAX_FILES);
     }
 
+    /** On a disk that is nearly full, the cache has only what it has taken and what is spare. */
+    private long roomBytes() {
+        long spareBytes = disk.spareBytes();
+        if (spareBytes >= capacityBytes) {
+            return capacityBytes;
+        }
+        long takenBytes = files.values().stream()
+                .filter(file -> file.isFilled)
+                .mapToLong(file -> file.chargedBytes)
+                .sum();
+        return Math.min(capacityBytes, takenBytes + spareBytes);
+    }
+
     private void makeRoom() {
-        while (totalBytes > capacityBytes && !idleInOrderOfEviction.isEmpty()) {
+        long roomBytes = roomBytes();
+        while (totalBytes > roomBytes && !idleInOrderOfEviction.isEmpty()) {
             evict(idleInOrderOfEviction.getFirst());
         }
     }

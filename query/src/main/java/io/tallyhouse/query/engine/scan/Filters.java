@@ -22,21 +22,15 @@ import org.apache.iceberg.types.Types;
  * @param positions from the conditions' columns to the schema's
  */
 record Filters(IntUnaryOperator positions, Schema schema) {
-    /** Iceberg does not prune by a longer list, and the catalog takes no deeper nesting. */
-    private static final int MAX_TERMS = 64;
-
     Expression allOf(Iterable<JsonNode> conditions) {
-        return Streams.stream(conditions).map(this::of).limit(MAX_TERMS).reduce(alwaysTrue(), Expressions::and);
+        return Streams.stream(conditions).map(this::of).reduce(alwaysTrue(), Expressions::and);
     }
 
     private Expression of(JsonNode condition) {
         JsonNode children = condition.path("children");
         return switch (condition.path("type").asText()) {
             case "CONJUNCTION_AND" -> allOf(children);
-            case "CONJUNCTION_OR" ->
-                children.size() > MAX_TERMS
-                        ? alwaysTrue()
-                        : Streams.stream(children).map(this::of).reduce(alwaysFalse(), Expressions::or);
+            case "CONJUNCTION_OR" -> Streams.stream(children).map(this::of).reduce(alwaysFalse(), Expressions::or);
             case "OPERATOR_IS_NULL" -> on(children.path(0), column -> Expressions.isNull(column.name()));
             case "OPERATOR_IS_NOT_NULL" -> on(children.path(0), column -> Expressions.notNull(column.name()));
             case "COMPARE_IN" -> in(children);

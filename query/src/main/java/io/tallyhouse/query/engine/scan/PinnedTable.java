@@ -1,6 +1,8 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
@@ -11,6 +13,7 @@ import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
@@ -18,10 +21,12 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.util.JsonUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +37,9 @@ public final class PinnedTable {
 
     /** Escaped, it must fit a URL. */
     private static final int MAX_FILTER_CHARS = 16 << 10;
+
+    /** The catalog takes JSON of 200 levels, and each term may add one. */
+    private static final int MAX_FILTER_TERMS = 150;
 
     private final Tenant tenant;
     private final TableIdentifier name;
@@ -121,11 +129,22 @@ public final class PinnedTable {
 
     public FileListing files(Expression filter) {
         Route files = route(tenant, pinId()).to("files");
-        String json = ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
-        if (filter.op() != Expression.Operation.TRUE && json.length() <= MAX_FILTER_CHARS) {
-            files = files.with("filter", json).with("filter-schema-id", schema.schemaId());
+        if (filter.op() != Expression.Operation.TRUE && countTerms(filter) <= MAX_FILTER_TERMS) {
+            String json = ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
+            files = json.length() > MAX_FILTER_CHARS
+                    ? files
+                    : files.with("filter", json).with("filter-schema-id", schema.schemaId());
         }
         return new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+    }
+
+    private static int countTerms(Expression filter) {
+        Traverser<Expression> parts = Traverser.forTree(part -> switch (part) {
+            case And both -> List.of(both.left(), both.right());
+            case Or either -> List.of(either.left(), either.right());
+            default -> List.of();
+        });
+        return Iterables.size(parts.breadthFirst(filter)) / 2 + 1;
     }
 
     private static PinnedTable ask(Tenant tenant, TableIdentifier name, Route route, Map<String, ?> terms) {

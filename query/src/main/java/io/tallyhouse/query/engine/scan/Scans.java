@@ -2,8 +2,6 @@ package io.tallyhouse.query.engine.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.TypeUtil;
@@ -27,7 +26,11 @@ import org.apache.iceberg.types.TypeUtil;
  * right. The plan then narrows it, and one that fits the cache becomes a plain reading of local files.
  */
 public final class Scans implements AutoCloseable {
+    /** What is listed stays on the node's heap, so one table has a limit, and all of them together another. */
     private static final int MAX_HELD_FILES = 10_000;
+
+    private static final int ALWAYS_HELD_FILES = 100;
+    private static final int DELETES_PER_FILE = 100;
     private static final int LISTINGS_AT_ONCE = 8;
 
     /** A query that stops at its first rows does not fetch more than this up front. */
@@ -48,6 +51,7 @@ public final class Scans implements AutoCloseable {
     private final Streams streams;
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
+    private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
     private long holdableBytes;
 
     public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
@@ -74,7 +78,7 @@ public final class Scans implements AutoCloseable {
                 .setShapeSql(ReadQuery.shape(table.schema(), withPlaces))
                 .setMaxThreads(1)
                 .build());
-        sandbox.run("CREATE VIEW %s AS FROM %s(%d)".formatted(view, ScanFunction.NAME, scan.id()));
+        sandbox.post("CREATE VIEW %s AS FROM %s(%d)".formatted(view, ScanFunction.NAME, scan.id()));
         return scan;
     }
 
@@ -132,7 +136,7 @@ public final class Scans implements AutoCloseable {
                 "SET disabled_optimizers = '%s'".formatted(NOT_FOR_PRUNING),
                 "SELECT left(json_serialize_plan(%s, optimize := true, skip_null := true, skip_empty := true), %d)"
                         .formatted(Sql.string(query), Sql.MAX_JSON_CHARS + 1));
-        sandbox.run("SET disabled_optimizers = ''");
+        sandbox.post("SET disabled_optimizers = ''");
         Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
         if (tree.isPresent()) {
             return Demands.of(tree.get(), id -> scans.get(id).table().schema());
@@ -143,9 +147,16 @@ public final class Scans implements AutoCloseable {
                 .collect(Collectors.toMap(Scan::id, _ -> new Demands.Demand(Expressions.alwaysTrue(), false)));
     }
 
-    private static Listed list(Scan scan, boolean stopsEarly) {
+    private Listed list(Scan scan, boolean stopsEarly) {
         Iterator<ScanTask> all = scan.tasks().iterator();
-        List<ScanTask> first = Lists.newArrayList(Iterators.limit(all, MAX_HELD_FILES));
+        List<ScanTask> first = new ArrayList<>();
+        for (int weight = 0;
+                all.hasNext() && weight < MAX_HELD_FILES && (weight < ALWAYS_HELD_FILES || listableFiles.get() > 0); ) {
+            first.add(all.next());
+            int added = 1 + first.getLast().deletes().size() / DELETES_PER_FILE;
+            weight += added;
+            listableFiles.addAndGet(-added);
+        }
         boolean isWhole = !all.hasNext();
         if (isWhole) {
             scan.narrowTo(first);
@@ -169,7 +180,7 @@ public final class Scans implements AutoCloseable {
                     each.getValue().fetch());
             return "CREATE OR REPLACE VIEW %s AS %s".formatted(scan.view(), rows);
         });
-        sandbox.run(views.toArray(String[]::new));
+        views.forEach(sandbox::post);
     }
 
     private Optional<Inputs.Hold> tryHold(Listed listed) {

@@ -39,6 +39,7 @@ final class Binder {
     private final Sources sources;
     private final Map<Found, String> views = new HashMap<>();
     private final Set<String> takenInLowerCase = new HashSet<>();
+    private final Set<String> namespaces = new HashSet<>();
     private final Deque<TableIdentifier> viewsBeingRead = new ArrayDeque<>();
 
     Binder(Sandbox sandbox, Scans scans, Sources sources) {
@@ -126,7 +127,9 @@ final class Binder {
                             .formatted(found.name()));
         }
         views.put(found, view);
-        sandbox.run("CREATE SCHEMA IF NOT EXISTS " + namespace);
+        if (namespaces.add(namespace)) {
+            sandbox.post("CREATE SCHEMA IF NOT EXISTS " + namespace);
+        }
         PinnedTable table = found.table();
         if (table != null) {
             scans.declare(view, table, false);
@@ -142,6 +145,6 @@ final class Binder {
         viewsBeingRead.push(name);
         String query = bind(text.getSql(), Namespace.of(text.getNamespaceList().toArray(String[]::new)));
         viewsBeingRead.pop();
-        sandbox.run("CREATE VIEW %s AS FROM (%s)".formatted(view, query));
+        sandbox.post("CREATE VIEW %s AS FROM (%s)".formatted(view, query));
     }
 }

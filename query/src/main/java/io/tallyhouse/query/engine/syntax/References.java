@@ -3,10 +3,12 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
-import com.google.common.collect.Sets;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +30,9 @@ public final class References {
             Set.of("range", "generate_series", "unnest", "repeat", "json_each", "json_tree");
 
     private final NavigableMap<Long, JsonNode> tablesByByteOffset = new TreeMap<>();
+
+    /** The names of WITH queries, in lower case. */
+    private final Multiset<String> inScope = HashMultiset.create();
 
     private References() {}
 
@@ -52,7 +57,7 @@ public final class References {
                     "this is not a query, or it is a PIVOT that does not list its values with IN");
         }
         References found = new References();
-        found.walk(tree.get("statements"), Set.of());
+        found.walk(tree.get("statements"));
         List<Reference> references = new ArrayList<>();
         String source = query.source();
         int offset = 0;
@@ -91,46 +96,54 @@ public final class References {
                 tokens.offset());
     }
 
-    /** @param defined the names of the WITH queries that are in scope, in lower case */
-    private void walk(JsonNode node, Set<String> defined) {
-        Set<String> scope = defined;
-        for (JsonNode with : node.at("/cte_map/map")) {
-            walk(with.path("value"), scope);
-            scope = with(scope, with.path("key"));
+    private void walk(JsonNode node) {
+        JsonNode withQueries = node.at("/cte_map/map");
+        for (JsonNode with : withQueries) {
+            walk(with.path("value"));
+            inScope.add(lowerCase(with.path("key")));
         }
         switch (node.path("type").asText()) {
             case "RECURSIVE_CTE_NODE" -> {
-                walk(node.path("left"), scope);
-                walk(node.path("right"), with(scope, node.path("cte_name")));
-                return;
+                walk(node.path("left"));
+                inScope.add(lowerCase(node.path("cte_name")));
+                walk(node.path("right"));
+                inScope.remove(lowerCase(node.path("cte_name")));
+                walk(node.path("modifiers"));
+                walk(node.path("key_targets"));
             }
-            case "BASE_TABLE" -> {
-                note(node, scope);
-                return;
-            }
+            case "BASE_TABLE" -> note(node);
+            default -> walkChildren(node);
+        }
+        withQueries.forEach(with -> inScope.remove(lowerCase(with.path("key"))));
+    }
+
+    private void walkChildren(JsonNode node) {
+        switch (node.path("type").asText()) {
             case "TABLE_FUNCTION" ->
                 checkFunction(node.at("/function/function_name").asText());
             case "SHOW_REF" -> checkDescribes(node);
             default -> {}
         }
-        for (JsonNode child : node) {
-            if (child.isContainerNode() && !(child.has("map") && child.equals(node.get("cte_map")))) {
-                walk(child, scope);
+        if (node.isArray()) {
+            node.forEach(this::walk);
+        }
+        for (Map.Entry<String, JsonNode> field : node.properties()) {
+            if (field.getValue().isContainerNode() && !field.getKey().equals("cte_map")) {
+                walk(field.getValue());
             }
         }
     }
 
-    private void note(JsonNode table, Set<String> defined) {
+    private void note(JsonNode table) {
         String namespace = table.path("schema_name").asText();
-        boolean isLocal = (namespace.isEmpty() || namespace.equals("recurring"))
-                && defined.contains(Ascii.toLowerCase(table.path("table_name").asText()));
-        if (!isLocal) {
+        if (!(namespace.isEmpty() || namespace.equals("recurring"))
+                || !inScope.contains(lowerCase(table.path("table_name")))) {
             tablesByByteOffset.put(table.path("query_location").asLong(Long.MAX_VALUE), table);
         }
     }
 
-    private static Set<String> with(Set<String> defined, JsonNode name) {
-        return Sets.union(defined, Set.of(Ascii.toLowerCase(name.asText()))).immutableCopy();
+    private static String lowerCase(JsonNode name) {
+        return Ascii.toLowerCase(name.asText());
     }
 
     private static void checkFunction(String name) {

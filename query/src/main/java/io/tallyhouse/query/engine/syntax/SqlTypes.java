@@ -40,9 +40,17 @@ public final class SqlTypes {
         };
     }
 
-    /** DuckDB exports the others as other values, as opaque bytes, or in forms that few readers take. */
-    public static boolean survivesArrow(String described) {
-        return !LOST_IN_ARROW.matcher(described).find();
+    /**
+     * The cast, if any, that a column of a result needs. DuckDB exports some types to Arrow as other values or as opaque
+     * bytes, and Arrow's JDBC driver misreads unsigned numbers.
+     */
+    public static String castForArrow(String described) {
+        return switch (described) {
+            case "UTINYINT", "USMALLINT" -> "::INTEGER";
+            case "UINTEGER" -> "::BIGINT";
+            case "UBIGINT" -> "::DECIMAL(20,0)";
+            default -> LOST_IN_ARROW.matcher(described).find() ? "::VARCHAR" : "";
+        };
     }
 
     /** @param described a type as DuckDB's DESCRIBE spells it */

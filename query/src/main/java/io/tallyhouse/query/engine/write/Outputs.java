@@ -5,6 +5,7 @@ import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.Parallel;
+import io.tallyhouse.query.engine.scan.Patiently;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,8 +19,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
-import org.apache.iceberg.MetricsConfig;
-import org.apache.iceberg.parquet.ParquetUtil;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** Has the child write a query's rows to its own disk, then describes the files and uploads them. */
@@ -75,16 +74,17 @@ record Outputs(Sandbox sandbox, Destination destination) {
         }
     }
 
-    private Optional<DataFile> upload(String path, Partitioning partitioning, Storage storage) throws IOException {
+    private Optional<DataFile> upload(String path, Partitioning partitioning, Storage storage) throws IOException, InterruptedException {
         Path local = sandbox.resolve(path);
-        Metrics metrics = ParquetUtil.fileMetrics(
-                org.apache.iceberg.Files.localInput(local.toFile()),
-                MetricsConfig.from(destination.properties(), destination.schema(), null));
+        Metrics metrics = FileStatistics.of(local, destination);
         if (metrics.recordCount() == 0) {
             return Optional.empty();
         }
         String location = destination.location() + "/data/" + UUIDUtil.generateUuidV7() + ".parquet";
-        storage.put(location, local);
+        Patiently.run(() -> {
+            storage.put(location, local);
+            return location;
+        });
         DataFiles.Builder file = DataFiles.builder(destination.spec())
                 .withPath(location)
                 .withFormat(FileFormat.PARQUET)

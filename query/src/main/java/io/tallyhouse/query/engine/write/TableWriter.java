@@ -61,7 +61,10 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
     public Supplier<Change> overwrite(PinnedTable table, Optional<String> query) {
         List<String> removed = allFiles(table);
         List<DataFile> files = write(query, Destination.of(table));
-        return commit(table, files, removed, rowsIn(files));
+        // With no file to remove, nothing else would keep two replacements from both landing.
+        return removed.isEmpty() && !files.isEmpty()
+                ? propose(table, Commit.append(files).onBase(table.snapshotId()), rowsIn(files))
+                : commit(table, files, removed, rowsIn(files));
     }
 
     public Supplier<Change> rewrite(PinnedTable table, Optional<String> query, List<String> removed, long rowsChanged) {
@@ -101,6 +104,10 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
                 ? Commit.append(added)
                 : (added.isEmpty() ? Commit.delete(added, removed) : Commit.overwrite(added, removed))
                         .readAt(table.snapshotId());
+        return propose(table, commit, rows);
+    }
+
+    private Supplier<Change> propose(PinnedTable table, Commit commit, long rows) {
         PartitionSpec spec = table.spec();
         return () -> Changes.post(
                         tenant.route(table.name()).to("commits"),

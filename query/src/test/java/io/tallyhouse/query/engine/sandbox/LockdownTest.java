@@ -65,7 +65,7 @@ class LockdownTest {
     }
 
     private Sandboxes sandboxes(boolean confined) {
-        Limits limits = new Limits(64 << 20, 1, 1 << 20, confined);
+        Limits limits = new Limits(64 << 20, 1, 1 << 20, new Disk(directory, 0), confined);
         return new Sandboxes(directory.resolve("children"), limits, 1, Duration.ofHours(1), InstantSource.system());
     }
 }
