@@ -74,7 +74,8 @@ record Outputs(Sandbox sandbox, Destination destination) {
         }
     }
 
-    private Optional<DataFile> upload(String path, Partitioning partitioning, Storage storage) throws IOException, InterruptedException {
+    private Optional<DataFile> upload(String path, Partitioning partitioning, Storage storage)
+            throws IOException, InterruptedException {
         Path local = sandbox.resolve(path);
         Metrics metrics = FileStatistics.of(local, destination);
         if (metrics.recordCount() == 0) {

@@ -1,0 +1,52 @@
+# SQL: writes
+
+## Reading a statement that is not a query
+
+DuckDB 1.5 gives the syntax tree only of a SELECT. The options, none measured:
+
+| option | against |
+|---|---|
+| another SQL parser | it would refuse DuckDB's own expressions, or read them differently |
+| let DuckDB run the statement on a copy of the table, and compare | the copy must fit the worker |
+| **cut the statement at its top-level keywords, and put the pieces together as a SELECT** | a small lexer of our own |
+
+DuckDB still parses every expression, and for INSERT, UPDATE, DELETE and MERGE it checks the whole statement first. No guard
+rests on the lexer, since the assembled text must parse as one query. A test runs sixteen such statements here and in plain
+DuckDB, and compares the counts and the tables after each.
+
+One difference needed care. As a query, `VALUES` gives each column one type before the insert casts it, so a large integer
+beside 0.5 would be rounded. Each value is cast by itself.
+
+## Rewriting files, not adding deletes
+
+Position deletes make a DELETE cheap, but compaction rewrites a large file only once about 30% of it is gone. One person's rows
+would stay in the store for ever. Rewriting the touched files erases them with the snapshot, and makes two writes to one file
+conflict by the catalog's existing rule. The price is that changing one row writes up to 128 MB.
+
+## Happening once
+
+The plan was to use the query's id as the request key. That fails twice. The catalog refuses a key that is over an hour old,
+and a query can run for a day. And a rerun writes other files, so the same key would come with another body, which is refused
+too. Instead every statement ends in one request, which is saved with a fresh key before it is sent. A rerun that finds it
+sends it again and computes nothing. The same path serves CREATE, DROP and ALTER.
+
+## Compaction yields
+
+A 12-hour UPDATE on a busy table would always lose its files to compaction. Pausing the table's compaction would leave it
+14,400 small files at a commit every 3 s. So a pin can reserve its snapshot: the shard refuses a replace of files added up to
+it, and the compactor goes on with the newer ones. The reservation ends with the pin, so a dead writer needs no clean-up.
+
+## Replacing a table
+
+If the shape stays, a replacement is a native overwrite of its snapshot's files, and rows appended meanwhile stay. If not, it
+needs Iceberg's commit, the only one that changes schema and rows together. We assumed that such a commit is refused when
+overtaken, and a test lost an inserted row: by then the catalog let a replacement win, as Iceberg's own do. One that reads its
+own table now asserts the head.
+
+An empty table has no file for two replacements to conflict on, and both would land. That case uses a strict compare-and-swap.
+
+## Partitions
+
+DuckDB groups the rows by our SQL for each transform, and Iceberg's own code computes each file's partition from its first row.
+Buckets need Murmur3, which DuckDB lacks. It is a set of macros rather than a callback for each row. A test checks every row's
+partition against Iceberg's for each transform.
