@@ -40,6 +40,25 @@ class BenchIT {
     private static final PrintWriter QUIET = new PrintWriter(new StringWriter());
 
     @Test
+    void theQueryBenchmarkComparesEveryAnswer(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+
+        Run.of(
+                        "bench query --scale 0.01 --rounds 1 --small-queries 5 --threads 2 --dir",
+                        CLUSTER.directory(),
+                        "--json",
+                        file)
+                .lines();
+
+        JsonNode report = Json.read(Files.readAllBytes(file));
+        assertThat(report.path("passed").asBoolean()).isTrue();
+        assertThat(report.path("queries"))
+                .hasSize(22)
+                .allMatch(query -> query.path("warm-ms").asDouble() > 0);
+        assertThat(report.at("/small/warm/count").asInt()).isEqualTo(5);
+    }
+
+    @Test
     void theCommitBenchmarkReportsAndChecksOnAGivenCluster(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("report.json");
 

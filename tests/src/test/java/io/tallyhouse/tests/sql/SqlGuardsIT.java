@@ -93,7 +93,7 @@ class SqlGuardsIT extends SqlTest {
             // DuckDB does not count the memory of these lists, so only the watch from outside stops them.
             assertFails(
                     TOO_LARGE,
-                    "sql.memory-bytes",
+                    "needs more memory than",
                     () -> tight.run(tenant, "SELECT sum(len(range(range, 200000))) FROM range(100000)"));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, noise + " ORDER BY 1"));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, "CREATE TABLE t AS " + noise));

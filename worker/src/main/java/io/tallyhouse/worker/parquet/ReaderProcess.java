@@ -1,6 +1,7 @@
 package io.tallyhouse.worker.parquet;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.ChildJvm;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -9,7 +10,7 @@ import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's end of one {@link ReaderMain} process. One thread uses it at a time. */
@@ -31,27 +32,9 @@ final class ReaderProcess {
     }
 
     static ReaderProcess start(long heapBytes) {
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xms48m",
-                        "-Xmn24m",
-                        "-Xmx" + heapBytes,
-                        "-XX:+UseSerialGC",
-                        "-XX:ActiveProcessorCount=2",
-                        "-XX:-UsePerfData",
-                        // See journal/jit-fault.md.
-                        "-XX:EliminateAllocationArraySizeLimit=0",
-                        // Standard output carries the cues, so the JVM must keep off it.
-                        "-Xlog:disable",
-                        "-XX:+DisplayVMOutputToStderr",
-                        "-XX:+SuppressFatalErrorMessage",
-                        "--enable-native-access=ALL-UNNAMED",
-                        "--sun-misc-unsafe-memory-access=allow",
-                        ReaderMain.class.getName())
+        List<String> options = List.of("-Xms48m", "-Xmn24m", "-Xmx" + heapBytes, "-XX:ActiveProcessorCount=2");
+        ProcessBuilder builder = ChildJvm.builder(ChildJvm.command(options, ReaderMain.class))
                 .redirectError(ProcessBuilder.Redirect.DISCARD);
-        // It handles tenants' bytes, so it gets none of the node's secrets.
-        builder.environment().clear();
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         try {
             ReaderProcess reader = new ReaderProcess(builder.start());
             reader.nextCue();

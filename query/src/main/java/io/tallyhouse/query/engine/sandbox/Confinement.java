@@ -1,7 +1,6 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import com.google.common.base.Splitter;
-import java.io.File;
+import io.tallyhouse.model.ChildJvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,10 +58,7 @@ public final class Confinement {
     }
 
     private static void allowRuntime(Landlock paths) throws IOException {
-        Splitter.on(File.pathSeparator)
-                .omitEmptyStrings()
-                .split(System.getProperty("java.class.path"))
-                .forEach(entry -> paths.allowReading(Path.of(entry)));
+        ChildJvm.classPath().forEach(paths::allowReading);
         Path jdk = Path.of(System.getProperty("java.home"));
         paths.allowReading(jdk);
         // Distributions keep the JDK's configuration in /etc.

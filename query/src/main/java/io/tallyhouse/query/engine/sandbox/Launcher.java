@@ -1,9 +1,8 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import com.google.common.base.Splitter;
+import io.tallyhouse.model.ChildJvm;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.child.ChildMain;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -11,25 +10,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Starts children, each in a directory of its own. */
 final class Launcher {
-    private static final List<String> JVM = List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+    private static final List<String> OPTIONS = List.of(
             "-Xms16m",
             "-Xmx" + Limits.HEAP_BYTES,
-            "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
-            "-XX:-UsePerfData",
-            // Standard output carries the replies, so the JVM must keep off it.
-            "-Xlog:disable",
-            "-XX:+DisplayVMOutputToStderr",
-            "-XX:+SuppressFatalErrorMessage",
             "-Djava.io.tmpdir=" + Sandbox.SCRATCH,
-            "--enable-native-access=ALL-UNNAMED",
-            "--add-opens=java.base/java.nio=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow");
+            "--add-opens=java.base/java.nio=ALL-UNNAMED");
 
     private final Path directory;
     private final Limits limits;
@@ -43,25 +32,11 @@ final class Launcher {
     static ProcessBuilder command(Path home, boolean confined, Class<?> main, String argument) throws IOException {
         Files.createDirectories(home.resolve(Sandbox.INPUTS));
         Files.createDirectories(home.resolve(Sandbox.SCRATCH));
-        List<String> command = new ArrayList<>();
-        if (confined) {
-            command.addAll(JVM);
-            command.add(Confinement.class.getName());
-        }
-        command.addAll(JVM);
-        command.addAll(List.of(main.getName(), argument));
-        ProcessBuilder builder = new ProcessBuilder(command).directory(home.toFile());
-        // It runs tenants' SQL, so it gets none of the node's secrets.
-        builder.environment().clear();
+        List<String> command = new ArrayList<>(confined ? ChildJvm.command(OPTIONS, Confinement.class) : List.of());
+        command.addAll(ChildJvm.command(OPTIONS, main));
+        command.add(argument);
+        ProcessBuilder builder = ChildJvm.builder(command).directory(home.toFile());
         builder.environment().put("TZ", "UTC");
-        builder.environment()
-                .put(
-                        "CLASSPATH",
-                        Splitter.on(File.pathSeparator)
-                                .omitEmptyStrings()
-                                .splitToStream(System.getProperty("java.class.path"))
-                                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                                .collect(Collectors.joining(File.pathSeparator)));
         return builder;
     }
 

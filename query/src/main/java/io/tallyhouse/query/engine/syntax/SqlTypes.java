@@ -10,8 +10,12 @@ import org.apache.iceberg.types.Types;
 
 /** Translates between a table's types and DuckDB's. */
 public final class SqlTypes {
-    private static final Pattern LOST_IN_ARROW =
-            Pattern.compile("\\b(UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY|ENUM|UNION)(?=[,()\\[]|$)");
+    /** A quoted field name is matched first, so that nothing in it is taken for a type. */
+    private static final Pattern LOST_IN_ARROW = Pattern.compile(
+            "(\"[^\"]*+\")|\\b(?:ENUM\\((?:'[^']*+'|, )*+\\)|(?:UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY)(?=[,)\\[]|$))");
+
+    /** A struct without field names, which no cast can spell. */
+    private static final Pattern UNNAMED = Pattern.compile("STRUCT\\([A-Z_]++(?: WITH TIME ZONE)?[,()\\[]");
 
     private int lastId;
 
@@ -49,7 +53,16 @@ public final class SqlTypes {
             case "UTINYINT", "USMALLINT" -> "::INTEGER";
             case "UINTEGER" -> "::BIGINT";
             case "UBIGINT" -> "::DECIMAL(20,0)";
-            default -> LOST_IN_ARROW.matcher(described).find() ? "::VARCHAR" : "";
+            default -> {
+                String kept =
+                        LOST_IN_ARROW.matcher(described).replaceAll(match -> match.group(1) == null ? "VARCHAR" : "$1");
+                if (described.contains("UNION(")
+                        || (!kept.equals(described)
+                                && UNNAMED.matcher(described).find())) {
+                    yield "::VARCHAR";
+                }
+                yield kept.equals(described) ? "" : "::" + kept;
+            }
         };
     }
 
