@@ -29,11 +29,11 @@ public final class HttpServer implements AutoCloseable {
 
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int BACKLOG = 4096;
-    private static final int CORES_PER_NETWORK_THREAD = 4;
+    private static final int CORES_PER_NETWORK_THREAD = 3;
     private static final long DRAIN_SECONDS = 2;
 
     private final EventLoopGroup network = new MultiThreadIoEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_NETWORK_THREAD, 1, 4),
+            Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_NETWORK_THREAD), 1, 12),
             new DefaultThreadFactory("http", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private final Answers answers;

@@ -82,6 +82,7 @@ final class NodeProcesses {
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(layout.logFile(node).toFile()));
         // Not an argument: the JDK reads only the first page of another process's command line.
+        builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         builder.environment().put("CLASSPATH", absoluteClassPath());
         builder.environment().putAll(environments.getOrDefault(node, Map.of()));
         if (lifetime == Lifetime.DETACHED) {

@@ -11,6 +11,7 @@ import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
@@ -38,6 +39,8 @@ public final class RocksTuning implements Databases {
     private final Cache cache;
     private final WriteBufferManager writeBuffers;
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final CompressionOptions fastCompression =
+            new CompressionOptions().setLevel(1).setEnabled(true);
     private final Options options;
 
     public RocksTuning(Settings settings) {
@@ -57,6 +60,7 @@ public final class RocksTuning implements Databases {
                 .setAllowConcurrentMemtableWrite(false)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBottommostCompressionOptions(fastCompression)
                 .setMaxBytesForLevelBase(128 << 20)
                 .setTargetFileSizeBase(32 << 20)
                 .setMaxBackgroundJobs(4)
@@ -90,6 +94,7 @@ public final class RocksTuning implements Databases {
     @Override
     public void close() {
         options.close();
+        fastCompression.close();
         filter.close();
         writeBuffers.close();
         cache.close();
