@@ -45,7 +45,7 @@ final class Landing {
         this.firstSnapshot = table.head().getSnapshotId() + 1;
         sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
         sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
-        this.columns = new ColumnSums(sums.getColumnsList());
+        this.columns = new ColumnSums(sums.getColumns());
     }
 
     static Landing begin(TableEdit table, CommitHeader header) {
@@ -57,12 +57,12 @@ final class Landing {
                 CommitSums.newBuilder()
                         .addAllAdded(zeroes)
                         .addAllRemoved(zeroes)
-                        .addAllColumns(ColumnSums.stored(table))
+                        .setColumns(ColumnSums.stored(table))
                         .build());
     }
 
     CommitSums sums() {
-        CommitSums.Builder sums = CommitSums.newBuilder().addAllColumns(columns.toList());
+        CommitSums.Builder sums = CommitSums.newBuilder().setColumns(columns.toRow());
         added.forEach(sums::addAdded);
         removed.forEach(sums::addRemoved);
         return sums.build();
