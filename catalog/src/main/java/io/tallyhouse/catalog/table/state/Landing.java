@@ -45,7 +45,7 @@ final class Landing {
         this.firstSnapshot = table.head().getSnapshotId() + 1;
         sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
         sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
-        this.columns = new ColumnSums(sums.getColumns());
+        this.columns = new ColumnSums(sums.getColumnsList());
     }
 
     static Landing begin(TableEdit table, CommitHeader header) {
@@ -57,12 +57,12 @@ final class Landing {
                 CommitSums.newBuilder()
                         .addAllAdded(zeroes)
                         .addAllRemoved(zeroes)
-                        .setColumns(ColumnSums.stored(table))
+                        .addAllColumns(ColumnSums.stored(table))
                         .build());
     }
 
     CommitSums sums() {
-        CommitSums.Builder sums = CommitSums.newBuilder().setColumns(columns.toRow());
+        CommitSums.Builder sums = CommitSums.newBuilder().addAllColumns(columns.toList());
         added.forEach(sums::addAdded);
         removed.forEach(sums::addRemoved);
         return sums.build();

@@ -1,13 +1,13 @@
 package io.tallyhouse.catalog.table.state;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.table.proto.ColumnSumsRow;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableStatistics;
 import java.util.List;
 import java.util.Objects;
 
@@ -48,8 +48,13 @@ final class Narrowing {
     static List<ColumnStatistics> shown(TableView table) {
         ColumnSums sums = new ColumnSums(ColumnSums.stored(table));
         if (!table.row.getNarrowingKey().isEmpty()) {
-            ColumnSums wide = new ColumnSums(table.require(table.key(RowKind.WIDE_STATISTICS), ColumnSumsRow.parser()));
-            sums.widen(wide.toList().stream().map(Narrowing::boundsOf).toList());
+            sums.widen(
+                    table
+                            .require(table.key(RowKind.WIDE_STATISTICS), TableStatistics.parser())
+                            .getColumnsList()
+                            .stream()
+                            .map(Narrowing::boundsOf)
+                            .toList());
         }
         return sums.toList();
     }
