@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** Runs a range of seeds, several at once, and sums up what they did. */
 public final class Seeds {
+    private static final int PROGRESS_SEEDS = 500;
+
     private final SortedMap<Long, String> violations = new ConcurrentSkipListMap<>();
     private final SortedMap<String, Long> counts = new ConcurrentSkipListMap<>();
 
@@ -41,8 +43,6 @@ public final class Seeds {
             System.exit(outcome.violation().isPresent() ? 1 : 0);
         }
         Seeds seeds = new Seeds(first, Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
-        seeds.violations.forEach((seed, violation) -> System.out.println(
-                "seed " + seed + ": " + violation.lines().findFirst().orElseThrow()));
         System.out.println(seeds.counts);
         System.out.println(seeds.violations.size() + " of " + seeds.counts.get("seeds") + " seeds failed");
         System.exit(seeds.violations.isEmpty() ? 0 : 1);
@@ -57,8 +57,14 @@ public final class Seeds {
     }
 
     private void add(long seed, Outcome outcome) {
-        outcome.violation().ifPresent(violation -> violations.put(seed, violation));
+        outcome.violation().ifPresent(violation -> {
+            violations.put(seed, violation);
+            System.out.println(
+                    "seed " + seed + ": " + violation.lines().findFirst().orElseThrow());
+        });
         outcome.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
-        counts.merge("seeds", 1L, Long::sum);
+        if (counts.merge("seeds", 1L, Long::sum) % PROGRESS_SEEDS == 0) {
+            System.out.println("so far " + counts);
+        }
     }
 }

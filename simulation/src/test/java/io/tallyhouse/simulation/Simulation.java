@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** One seed's run: clients work while faults strike, and once those end the cluster must recover by itself. */
 public final class Simulation {
-    private static final Duration FAULTS = Duration.ofSeconds(20);
+    private static final Duration FAULTS = Duration.ofSeconds(12);
     private static final Duration RECOVERY = Duration.ofSeconds(90);
 
     private final World world;
@@ -25,8 +25,8 @@ public final class Simulation {
                 world,
                 Map.of(
                         "replication.log-retained-bytes", world.chance().pick(List.of("8192", "32768", "262144")),
-                        "request-key.seconds", world.chance().pick(List.of("8", "3600")),
-                        "orphan.grace-seconds", "3"));
+                        "request-key.seconds", world.chance().pick(List.of("5", "3600")),
+                        "orphan.grace-seconds", "2"));
     }
 
     /** Fastest on a virtual thread, which hands over to the run's fibers without leaving its carrier. */

@@ -140,9 +140,6 @@ final class Session {
             return;
         }
         Standing own = standing();
-        if (own.getKnownOld() && raft != null && !Attendance.isBelowFloor(own)) {
-            context.log().update(ReplicaState.Builder::clearKnownOld);
-        }
         Members members = own.getCommitted();
         if (raft().flatMap(RaftGroup::leader).isPresent()
                 && members.getVotersList().contains(own.getSelf())
@@ -227,8 +224,10 @@ final class Session {
         if (raft == null) {
             Member self = context.self();
             context.log()
-                    .update(state ->
-                            state.setRecovering(false).setTerm(verdict.term()).setVotedFor(self));
+                    .update(state -> state.setRecovering(false)
+                            .setKnownOld(false)
+                            .setTerm(verdict.term())
+                            .setVotedFor(self));
             run(from);
         }
     }

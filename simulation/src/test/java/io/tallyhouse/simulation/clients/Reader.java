@@ -19,7 +19,7 @@ record Reader(World world, Catalog catalog, MemoryObjectStore store) {
     void step(TableRecord table) {
         Head head = table.readHead(catalog.tables());
         if (head.getSnapshotId() > 0 && world.chance().oneIn(4)) {
-            query(table, Duration.ofMillis(500 + world.chance().below(4_000)));
+            query(table, Duration.ofMillis(500 + world.chance().below(3_000)));
         }
     }
 

@@ -66,14 +66,14 @@ public final class Workload {
     public void start() {
         TableLifecycle lifecycle = connect().lifecycle();
         clients.add(repeat(() -> !stopping, 100, 1_000, () -> createOrDrop(lifecycle)));
-        double longestPauseMs = chance.pick(List.of(300, 1_000));
+        double longestPauseMs = chance.pick(List.of(400, 1_200));
         for (int count = 0; count < 3; count++) {
             Writer writer = new Writer(world, connect().catalog(), store, cluster.settings());
-            clients.add(repeat(() -> !stopping, 20, longestPauseMs, () -> withTable(writer::step)));
+            clients.add(repeat(() -> !stopping, 30, longestPauseMs, () -> withTable(writer::step)));
         }
         for (int count = 0; count < 2; count++) {
             Reader reader = new Reader(world, connect().catalog(), store);
-            clients.add(repeat(() -> !stopping, 10, 300, () -> withTable(reader::step)));
+            clients.add(repeat(() -> !stopping, 20, 600, () -> withTable(reader::step)));
             Worker worker = new Worker(world, connect(), new SlowStore(world, store));
             repeat(() -> true, 100, 1_500, worker::step);
         }
@@ -129,7 +129,7 @@ public final class Workload {
                     chance.pick(DEFINITIONS),
                     lifecycle.naming(id).logTimeMs() + 2_000);
             tables.add(new TableRecord(world, new TableRef(id, name)));
-        } else if (chance.oneIn(40)) {
+        } else if (chance.oneIn(30)) {
             drop(lifecycle, chance.pick(live));
         }
     }

@@ -20,7 +20,7 @@ import java.util.UUID;
 
 /** Uploads files and commits them, resending with the same key until it has an answer. */
 final class Writer {
-    private static final Duration CREDENTIALS = Duration.ofSeconds(2);
+    private static final Duration CREDENTIALS = Duration.ofSeconds(1);
     private static final int MOST_FILES = 4;
 
     private final World world;

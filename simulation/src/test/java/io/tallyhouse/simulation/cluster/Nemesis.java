@@ -37,7 +37,7 @@ public final class Nemesis {
     public void strikeFor(Duration duration) {
         List<Fault> faults = new ArrayList<>(List.of(chance.pick(List.of(Fault.values()))));
         Stream.of(Fault.values()).filter(_ -> chance.oneIn(2)).forEach(faults::add);
-        double longestGapMs = chance.pick(List.of(1_000, 3_000, 6_000));
+        double longestGapMs = chance.pick(List.of(700, 2_000, 5_000));
         cluster.machines().forEach(machine -> world.after(chance.nanos(1, 300), machine::start));
         world.spawn(this::watchHealth);
         world.sleep(chance.nanos(100, 2_000));
