@@ -27,6 +27,33 @@ in SOFAJRaft (empty disk) and in Ratis (old disk). Nothing on a disk can show th
   is enough only because every candidacy follows a pre-vote. We found this by reasoning; no test reproduces the race.
 - **Only one node founds a group.** Two founders could each list a different incarnation of a third node.
 
+## An empty disk beside a rebooted one
+
+The first rule counted only the very incarnation that the membership named. So when one disk was emptied and another
+machine rebooted before the first had rejoined, the rebooted replica waited for a voter that could never answer.
+[Torture](torture.md) found it.
+
+| option | |
+|---|---|
+| Leave it to an operator | One lost disk and an ordinary reboot would stop every shard that they share. |
+| Trust a rebooted disk when another is known to be lost | Safe under the same assumption, but it ignores what the third replica knows. |
+| Count the empty node as heard, and still ask everyone | Chosen. |
+
+The rule now states its assumption: fewer disks than can commit have lost data. Of the voters that answered, at most that
+many can have forgotten anything, whether they are empty or only in doubt. Those and the silent ones together must be
+fewer than a quorum. The sequence at the top still loses nothing, because there A is silent.
+
+The price is one case that used to stop and now goes on: an empty disk, a second one rolled back, and a third that missed
+their commits. That is a lost majority, and after a reboot nothing tells it from the case that must recover. Where there
+is evidence the group still stops: a mark that shows the disk to be old, or a commit index that no voter's log reaches.
+
+Working this through showed two more faults in the first rule.
+
+- **A floor could be out of reach.** A replica that had heard of an uncommitted entry refused every vote once the one disk
+  that held it was lost. It now asks again while it has no leader, and lowers the floor, but never past a commit.
+- **Two old disks of five could lose commits.** Each counted the other among the three that it heard, while the only
+  other holder was down. A peer that is in doubt is no longer a witness.
+
 ## What we got wrong
 
 - We first required a quorum of both the last committed membership and the newest one. A test replaced a dead node and

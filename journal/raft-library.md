@@ -40,6 +40,8 @@ here before changing its version.
 | An exception from the state machine becomes the reply, and is logged with the command | We halt the replica, and hand MicroRaft the error as a value. |
 | Check-quorum counts learners; a stale lease read was reproduced | No lease reads. Unconfirmed reads expire. |
 | A leadership transfer refuses commands, and retries on a slow timer | We hold commands back, wait for equal logs and send the invitation ourselves. |
+| A membership change refuses a third learner, and any member that the leader started with | We build the entry ourselves. |
+| A follower stops at its own removal, even if later entries add it again | We cut an append there, and the replica rejoins as a new member. |
 | A removed member is not told | A replica without a leader probes its peers. |
 | An entry appended while a read's empty append is in flight is not sent when that is answered | We send it then; see below. |
 | No pipelining | One entry in flight; commands that arrive meanwhile share the next. |

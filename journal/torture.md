@@ -61,7 +61,7 @@ It now refuses it as unavailable. Reading the code found two worse ones, both in
   do, and ignored it. Only the one in the query counted. The Java client sends both, which hid it. Torture now tries this
   on every re-created table.
 
-## Still open: an empty disk, then a reboot
+## An empty disk, then a reboot
 
 Seed 6 (`--seconds 300`) emptied one node's disk, and cut another's power a second after the first had started again.
 Nothing was committed from then on. The rebooted node must hear from both its peers before it votes; the empty one has no
@@ -69,9 +69,10 @@ history to tell, and needs a leader to get any. This is the price named in [comi
 and one unproven, but we had thought of it only for a machine that is dead. Started with `--vouch` on the rebooted node,
 the same directories served within 5 s, every shard became healthy, and the audit was clean.
 
-Waiting buys nothing here, since the lost copy will never return. An empty disk is only the oldest possible copy, and an
-old copy beside a rebooted node does recover by itself. So an empty node could count as heard, with an empty log, in both
-the replicas and the store. That changes the recovery rule, and is not built. The test is unchanged, and this seed fails.
+Waiting buys nothing here, since the lost copy will never return. An empty node now counts as heard, with an empty log;
+[coming-back.md](coming-back.md#an-empty-disk-beside-a-rebooted-one) has the reasoning. We expected to change the store
+too, but it already worked so: the empty node had been waiting for the root group, and had not started its store. With
+the test unchanged, the same command then struck 19 faults, acknowledged 17,978 commits and kept every promise.
 
 ## Our mistakes
 
