@@ -23,6 +23,7 @@ public final class Simulation {
         this.world = world;
         this.cluster = new Cluster(
                 world,
+                world.chance().oneIn(5) ? 5 : 3,
                 Map.of(
                         "replication.log-retained-bytes", world.chance().pick(List.of("8192", "32768", "262144")),
                         "request-key.seconds", world.chance().pick(List.of("5", "3600")),

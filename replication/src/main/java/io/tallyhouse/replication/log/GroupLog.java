@@ -154,7 +154,7 @@ public final class GroupLog {
     /** Forgets entries before {@code position}, and repeats the state, whose record may lie there too. */
     synchronized void dropBefore(long position) {
         records.entries().dropBefore(position);
-        if (state().getIncarnation() != 0) {
+        if (!state().equals(ReplicaState.getDefaultInstance())) {
             write(record().setState(state()));
         }
     }

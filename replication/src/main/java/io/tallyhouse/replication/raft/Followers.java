@@ -59,6 +59,7 @@ final class Followers {
                     - state.leaderState().getFollowerState(follower).matchIndex();
             lags.merge(Models.member(follower).getNode(), Math.max(0, lag), Math::max);
         }
+        lags.remove(Models.member(Models.NOBODY).getNode());
         return lags;
     }
 

@@ -53,7 +53,7 @@ public final class FullDisks {
             String node = Models.member(voter).getNode();
             if (isFull(node)) {
                 full++;
-            } else if (node.equals(transport.self()) || transport.isConnected(node)) {
+            } else if (node.equals(transport.self()) || (!voter.equals(Models.NOBODY) && transport.isConnected(node))) {
                 roomy++;
             }
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.raft;
 
+import com.google.common.collect.Lists;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
@@ -16,6 +17,7 @@ import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +26,12 @@ import java.util.stream.Stream;
 /** Converts between our stored forms and MicroRaft's. */
 final class Models {
     static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+
+    /**
+     * A voter that never answers, and makes an even number odd. MicroRaft would commit on half of an even number, which
+     * a candidate with an uncommitted change in its log need not overlap.
+     */
+    static final RaftEndpoint NOBODY = endpoint(Member.getDefaultInstance());
 
     private record Endpoint(Member member) implements RaftEndpoint {
         @Override
@@ -63,13 +71,17 @@ final class Models {
     }
 
     static RaftGroupMembersView view(Members members) {
+        List<RaftEndpoint> voters = new ArrayList<>(Lists.transform(members.getVotersList(), Models::endpoint));
+        if (voters.size() > 2 && voters.size() % 2 == 0) {
+            voters.add(NOBODY);
+        }
         return FACTORY.createRaftGroupMembersViewBuilder()
                 .setLogIndex(members.getIndex())
-                .setMembers(Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
-                        .map(Models::endpoint)
+                .setMembers(Stream.concat(
+                                voters.stream(),
+                                members.getLearnersList().stream().map(Models::endpoint))
                         .toList())
-                .setVotingMembers(
-                        members.getVotersList().stream().map(Models::endpoint).toList())
+                .setVotingMembers(voters)
                 .build();
     }
 
@@ -139,10 +151,10 @@ final class Models {
     private static Members members(long index, Collection<RaftEndpoint> all, Collection<RaftEndpoint> voters) {
         Members.Builder members = Members.newBuilder().setIndex(index);
         for (RaftEndpoint endpoint : all) {
-            if (voters.contains(endpoint)) {
-                members.addVoters(member(endpoint));
-            } else {
+            if (!voters.contains(endpoint)) {
                 members.addLearners(member(endpoint));
+            } else if (!endpoint.equals(NOBODY)) {
+                members.addVoters(member(endpoint));
             }
         }
         return members.build();

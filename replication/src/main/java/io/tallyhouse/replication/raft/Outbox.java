@@ -48,11 +48,15 @@ final class Outbox implements io.microraft.transport.Transport {
 
     @Override
     public boolean isReachable(RaftEndpoint endpoint) {
-        return context.transport().isConnected(Models.member(endpoint).getNode());
+        return !endpoint.equals(Models.NOBODY)
+                && context.transport().isConnected(Models.member(endpoint).getNode());
     }
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+        if (target.equals(Models.NOBODY)) {
+            return;
+        }
         String peer = Models.member(target).getNode();
         Envelope.Builder envelope = Envelope.newBuilder()
                 .setGroup(context.group())

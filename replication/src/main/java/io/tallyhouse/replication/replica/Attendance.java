@@ -12,8 +12,8 @@ import java.util.List;
  * @param doubtful voters that may have forgotten something, and have not made up for it yet
  * @param knownOld those of the doubtful whose disks are proved to be old copies
  */
-record Attendance(int voters, int silent, int lost, int doubtful, int knownOld) {
-    static Attendance of(List<Member> voters, List<Standing> answers) {
+public record Attendance(int voters, int silent, int lost, int doubtful, int knownOld) {
+    public static Attendance of(List<Member> voters, List<Standing> answers) {
         int silent = 0;
         int lost = 0;
         int doubtful = 0;
@@ -23,7 +23,8 @@ record Attendance(int voters, int silent, int lost, int doubtful, int knownOld) 
                     .filter(standing -> standing.getSelf().getNode().equals(voter.getNode()))
                     .findAny()
                     .orElse(null);
-            if (answer == null) {
+            // One that left the group lost no disk, so it must not use up the allowance for those that did.
+            if (answer == null || answer.getDepartedList().contains(voter.getIncarnation())) {
                 silent++;
             } else if (!answer.getSelf().equals(voter)) {
                 lost++;
@@ -39,22 +40,19 @@ record Attendance(int voters, int silent, int lost, int doubtful, int knownOld) 
         return LogPoints.ORDER.compare(standing.getLast(), standing.getFloor()) < 0;
     }
 
-    /** MicroRaft commits on half of an even number of voters, and makes up for it in elections. */
-    int commitQuorum() {
-        return voters == 2 ? 2 : (voters + 1) / 2;
-    }
-
-    int electionQuorum() {
-        return voters / 2 + 1;
+    public boolean isWhole() {
+        return silent + lost + doubtful == 0;
     }
 
     /**
-     * Whether every quorum of this size has a member that answered and forgot nothing, given that fewer disks than
-     * can commit have lost data. No rule could do without that: a reboot and an old disk look the same.
+     * Whether every majority has a member that answered and forgot nothing, given that no more than a minority of the
+     * disks have lost data unnoticed. No rule could do without that: a reboot and an old disk look the same.
      */
-    boolean witnesses(int quorum) {
-        int mostForgetful = commitQuorum() - 1;
-        return (lost == 0 || lost + knownOld <= mostForgetful)
-                && silent + Math.min(lost + doubtful, mostForgetful) < quorum;
+    boolean witnessesEveryMajority() {
+        // Each of two voters holds every commit, so one of them may forget.
+        int minority = voters == 2 ? 1 : (voters - 1) / 2;
+        int proved = lost == 0 ? 0 : lost + knownOld;
+        int forgetful = Math.max(proved, Math.min(lost + doubtful, minority));
+        return silent + forgetful <= voters / 2;
     }
 }

@@ -10,6 +10,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.log.GroupLog;
 import io.tallyhouse.replication.log.SharedLog;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Messages;
@@ -155,18 +156,13 @@ public final class LocalReplicas implements AutoCloseable {
         }
     }
 
-    /** The log forgets the group first: rows without a log rejoin safely if a crash cuts this short. */
     public synchronized void retire(int group) {
         Replica replica = replicas.remove(group);
         CompletableFuture<?> stopped = replica == null ? retirement(group) : replica.close();
         retirements.put(
                 group,
                 stopped.thenCompose(_ -> Disk.submit(platform.disk(), () -> {
-                            if (Files.exists(directory(group))) {
-                                log.group(group).reset(ReplicaState.getDefaultInstance());
-                                log.group(group).syncNow();
-                                new RowFiles(directory(group), databases).delete();
-                            }
+                            erase(group);
                             return true;
                         }))
                         .exceptionally(problem -> {
@@ -197,6 +193,19 @@ public final class LocalReplicas implements AutoCloseable {
     public void close() throws IOException {
         log.close();
         databases.close();
+    }
+
+    /** The log forgets the group first: rows without a log rejoin safely if a crash cuts this short. */
+    private void erase(int group) throws IOException {
+        if (Files.exists(directory(group))) {
+            GroupLog records = log.group(group);
+            StoredReplica.noteDeparture(records);
+            records.reset(ReplicaState.newBuilder()
+                    .addAllDeparted(records.state().getDepartedList())
+                    .build());
+            records.syncNow();
+            new RowFiles(directory(group), databases).delete();
+        }
     }
 
     private synchronized void retireIfUnhosted(int group) {

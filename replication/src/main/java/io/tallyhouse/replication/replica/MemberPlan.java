@@ -52,7 +52,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
                 return change(MemberChange.Kind.ADD_LEARNER, member, members);
             }
         }
-        return removal(leader);
+        return removal(leader, surplus);
     }
 
     /** A node must never be left without a member, or after a crash it could not tell that it belongs. */
@@ -82,24 +82,24 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
         return member.getNode().equals(other.getNode());
     }
 
-    /** A silent voter makes room first: with it among four, recovery after a reboot would wait for it for ever. */
+    /**
+     * A node with two votes would take both with it, so its lost incarnation goes first. Any other voter stays until
+     * after: among the two that would be left, one lost disk would stop the group for good.
+     */
     private Optional<LeaderRequest> promotion(Member learner, Standing leader) {
-        // A node with two votes would take both with it.
-        if (leader.getCommitted().getVotersList().stream().anyMatch(voter -> sameNode(voter, learner))) {
-            return removal(leader);
-        }
-        boolean silentSurplus = leader.getCommitted().getVotersList().stream()
-                .anyMatch(surplus.and(voter -> !caughtUp(leader).contains(voter)));
-        return (silentSurplus ? removal(leader) : Optional.<LeaderRequest>empty())
-                .or(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted()));
+        return leader.getCommitted().getVotersList().stream()
+                .filter(voter -> sameNode(voter, learner))
+                .findAny()
+                .map(lost -> removal(leader, lost::equals))
+                .orElseGet(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted()));
     }
 
     /** Silent voters go first and the leader last, and none goes unless a majority of the rest is caught up. */
-    private Optional<LeaderRequest> removal(Standing leader) {
+    private Optional<LeaderRequest> removal(Standing leader, Predicate<Member> unwanted) {
         List<Member> voters = leader.getCommitted().getVotersList();
         List<Member> caughtUp = caughtUp(leader);
         Optional<Member> leaving = voters.stream()
-                .filter(surplus)
+                .filter(unwanted)
                 .min(Comparator.<Member, Boolean>comparing(caughtUp::contains).thenComparing(leader.getSelf()::equals));
         if (leaving.isEmpty()) {
             return Optional.empty();

@@ -34,13 +34,13 @@ final class Recovery {
     Optional<Verdict> judge(Standing own, List<Standing> answers) {
         List<Standing> all = everyone(own, answers);
         Optional<Verdict> verdict = weigh(own, answers);
-        List<Member> voters = newest(all).getEffective().getVotersList();
         // A silent voter may still hold a vote or acknowledgement from before the restart. Once the others have left
         // the terms that it could be from, it can no longer be made into a majority.
         if (verdict.isPresent()
                 && fenceTerm == 0
-                && voters.contains(own.getSelf())
-                && Attendance.of(voters, all).silent() > 0) {
+                && electorates(newest(all))
+                        .anyMatch(voters -> voters.contains(own.getSelf())
+                                && Attendance.of(voters, all).silent() > 0)) {
             fenceTerm = verdict.get().term() + 1;
             return Optional.empty();
         }
@@ -51,20 +51,13 @@ final class Recovery {
     static Optional<Verdict> weigh(Standing own, List<Standing> answers) {
         List<Standing> all = everyone(own.toBuilder().setRecovering(true).build(), answers);
         Standing newest = newest(all);
-        int term = highestTerm(all);
         long committedIndex = all.stream()
                 .mapToLong(standing -> Math.max(standing.getCommitIndex(), standing.getHeardCommitted()))
                 .max()
                 .orElseThrow();
         Members members = newest.getEffective();
         Members earlier = newest.getCommitted();
-        Attendance present = Attendance.of(members.getVotersList(), all);
-        Attendance before = Attendance.of(earlier.getVotersList(), all);
-        // If the last change is not known to be committed, a later leader may have undone it. But where nobody has
-        // heard of a later term, it is enough to know that no such leader can have been elected.
-        int earlierQuorum = term > newest.getLast().getTerm() ? before.commitQuorum() : before.electionQuorum();
-        if (!present.witnesses(present.commitQuorum())
-                || !(before.witnesses(earlierQuorum) || cannotBeUndone(members, earlier, all))) {
+        if (!electorates(newest).allMatch(voters -> Attendance.of(voters, all).witnessesEveryMajority())) {
             return Optional.empty();
         }
         // Only a voter can stand for election, so a floor that only a learner reaches might never be met.
@@ -74,7 +67,7 @@ final class Recovery {
         // A committed entry that no voter has proves that a majority lost data, which only an operator may accept.
         return floor.getIndex() < committedIndex
                 ? Optional.empty()
-                : Optional.of(new Verdict(term, floor, committedIndex));
+                : Optional.of(new Verdict(highestTerm(all), floor, committedIndex));
     }
 
     /** On an operator's word that the silent voters hold nothing that those heard lack. */
@@ -83,15 +76,22 @@ final class Recovery {
         return new Verdict(highestTerm(all), bestLog(all.stream()), 0);
     }
 
-    /** Whether so many of the earlier voters hold the change that no log without it can win an election. */
-    private static boolean cannotBeUndone(Members change, Members earlier, List<Standing> all) {
-        int lastTerm = newest(all).getLast().getTerm();
-        long holders = all.stream()
-                .filter(standing -> earlier.getVotersList().contains(standing.getSelf()))
-                .filter(standing -> standing.getLast().getTerm() == lastTerm
-                        && standing.getEffective().equals(change))
-                .count();
-        return 2 * holders >= earlier.getVotersCount();
+    /**
+     * Every set of voters whose majority may have done something that is missing from the newest log heard. A later
+     * leader may have undone its last change. And the next change counts from when it is written, so a majority of its
+     * result can commit it with no majority of the voters that are known.
+     */
+    private static Stream<List<Member>> electorates(Standing newest) {
+        List<Member> voters = newest.getEffective().getVotersList();
+        Stream<List<Member>> promotions = newest.getEffective().getLearnersList().stream()
+                .map(learner ->
+                        Stream.concat(voters.stream(), Stream.of(learner)).toList());
+        Stream<List<Member>> removals = voters.stream()
+                .filter(_ -> voters.size() > 2)
+                .map(leaving ->
+                        voters.stream().filter(voter -> !voter.equals(leaving)).toList());
+        return Stream.concat(
+                Stream.of(voters, newest.getCommitted().getVotersList()), Stream.concat(promotions, removals));
     }
 
     private static List<Standing> everyone(Standing own, List<Standing> answers) {

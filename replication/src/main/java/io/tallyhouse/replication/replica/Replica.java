@@ -222,6 +222,7 @@ public final class Replica {
         }
         if (cause instanceof RemovedException) {
             LOG.info("Group {} removed this replica, which can rejoin as a new member", context.group());
+            StoredReplica.noteDeparture(context.log());
             reopenAfter(() -> StoredReplica.reincarnate(context, true));
         } else if (DamagedException.caused(cause)) {
             LOG.error("Setting the damaged rows of group {} aside", context.group(), cause);

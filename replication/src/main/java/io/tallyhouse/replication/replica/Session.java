@@ -131,6 +131,7 @@ final class Session {
         }
         return standing.setHeardCommitted(state.getHeardCommitted())
                 .setKnownOld(state.getKnownOld())
+                .addAllDeparted(state.getDepartedList())
                 .build();
     }
 
@@ -188,11 +189,19 @@ final class Session {
             recovery.judge(own, answers).ifPresent(verdict -> resume(stored, verdict));
         } else if (leader.isPresent()) {
             takePlace(leader.get());
-        } else if (Attendance.isBelowFloor(own)) {
-            // The floor may be an entry that was never committed, on a disk that has been lost since.
+        } else {
+            unblockElection(raft, stored, own, answers);
+        }
+    }
+
+    private void unblockElection(RaftGroup running, StoredReplica from, Standing own, List<Standing> answers) {
+        // MicroRaft refuses a pre-vote from an earlier term, and the refusal does not move the asker on.
+        answers.forEach(answer -> running.fence(answer.getTerm()));
+        // The floor may be an entry that was never committed, on a disk that has been lost since.
+        if (Attendance.isBelowFloor(own)) {
             Recovery.weigh(own, answers)
                     .filter(verdict -> LogPoints.ORDER.compare(verdict.floor(), own.getFloor()) < 0)
-                    .ifPresent(verdict -> resume(stored, verdict));
+                    .ifPresent(verdict -> resume(from, verdict));
         }
     }
 

@@ -4,11 +4,14 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.replica.Attendance;
 import io.tallyhouse.replication.replica.LocalReplicas;
+import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.replica.Replica;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.transport.Transport;
 import java.util.List;
@@ -75,7 +78,8 @@ public final class ReplicaControl implements Replicas {
     @Override
     public CompletableFuture<Optional<Status>> status(int group) {
         return router.leaderStanding(group)
-                .thenApply(leader -> Optional.of(status(leader)))
+                .thenCompose(
+                        leader -> isHealthy(group, leader).thenApply(healthy -> Optional.of(status(leader, healthy))))
                 .exceptionally(_ -> Optional.empty());
     }
 
@@ -88,14 +92,28 @@ public final class ReplicaControl implements Replicas {
         moves.values().forEach(move -> move.completeExceptionally(Failure.UNKNOWN.because("this node is stopping")));
     }
 
-    private static Status status(Standing leader) {
+    /** The voters are asked too, because a leader that was paused may have taken old answers for new ones. */
+    private CompletableFuture<Boolean> isHealthy(int group, Standing leader) {
+        List<Member> voters = leader.getCommitted().getVotersList();
+        if (leader.getCommitted().getLearnersCount() > 0
+                || !leader.getCaughtUpList().containsAll(voters)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return Probes.ask(
+                        transport,
+                        voters.stream().map(Member::getNode).toList(),
+                        Probe.newBuilder().setGroup(group).build())
+                .thenApply(answers -> Attendance.of(voters, answers).isWhole());
+    }
+
+    private static Status status(Standing leader, boolean healthy) {
         Members members = leader.getCommitted();
         return new Status(
                 leader.getSelf().getNode(),
                 members.getVotersList().stream().map(Member::getNode).toList(),
                 members.getLearnersList().stream().map(Member::getNode).toList(),
                 leader.getCommitIndex(),
-                members.getLearnersCount() == 0 && leader.getCaughtUpList().containsAll(members.getVotersList()),
+                healthy,
                 leader.getLagEntriesMap());
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's rows. They have no log of their own: after a crash they are at some earlier entry, and the shared log has the
@@ -36,6 +37,9 @@ public final class RowStore {
 
     /** An entry failed partway, so nothing more may be stored or read. */
     private boolean broken;
+
+    /** It may have reached only a flush or a copy, and the replica must still learn that it was the disk. */
+    private @Nullable RuntimeException storeFailure;
 
     private boolean closed;
 
@@ -200,6 +204,7 @@ public final class RowStore {
                 stored = applied;
             } catch (RuntimeException problem) {
                 broken = true;
+                storeFailure = problem;
                 throw problem;
             }
         }
@@ -207,6 +212,9 @@ public final class RowStore {
     }
 
     private void requireWhole() {
+        if (storeFailure != null) {
+            throw storeFailure;
+        }
         if (broken || closed) {
             throw Failure.UNAVAILABLE.because("the replica has stopped");
         }

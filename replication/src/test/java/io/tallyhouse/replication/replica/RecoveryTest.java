@@ -78,33 +78,43 @@ class RecoveryTest {
     }
 
     @Test
-    void aRemovalThatMayBeUncommittedNeedsTheRemovedNodeOnlyIfALaterTermWasHeard() {
+    void aRemovalThatMayBeUncommittedDoesNotNeedTheRemovedNodeButFencesItOff() {
         Function<String, Standing> removing = node -> standing(node, voters("abc"), 2, 9).toBuilder()
                 .setCommitted(voters("abcd"))
                 .build();
-        Standing lackingB = standing("b", voters("abcd"), 2, 8);
-        Standing lackingC = standing("c", voters("abcd"), 2, 8);
-        Standing inLaterTerm = lackingC.toBuilder().setTerm(3).build();
+        Standing own = removing.apply("a");
 
-        assertThat(recovery.judge(removing.apply("a"), List.of(lackingB, lackingC)))
+        assertThat(Recovery.weigh(own, List.of(removing.apply("b")))).isEmpty();
+        assertThat(Recovery.weigh(own, List.of(removing.apply("b"), wiped("c"))))
                 .isPresent();
-        assertThat(recovery.judge(removing.apply("a"), List.of(lackingB, inLaterTerm)))
+        assertThat(recovery.judge(own, List.of(removing.apply("b"), removing.apply("c"))))
+                .isEmpty();
+        assertThat(recovery.fenceTerm()).isEqualTo(3);
+    }
+
+    /** It may have been promoted since, and have committed with the silent voter alone. */
+    @Test
+    void aLearnerBesideTwoVotersNeedsBoth() {
+        Members members = voters("ab").toBuilder().addLearners(member("c")).build();
+        Standing own = standing("c", members, 1, 5);
+
+        assertThat(recovery.judge(own, List.of(standing("a", members, 1, 5)))).isEmpty();
+        assertThat(recovery.judge(own, List.of(standing("a", members, 1, 5), standing("b", members, 1, 5))))
+                .isPresent();
+    }
+
+    /** Its leaving shows that there is a newer membership, which may have committed without the third. */
+    @Test
+    void aVoterThatLeftTheGroupIsNoLostDisk() {
+        Members members = voters("abc");
+        Standing back = wiped("c").toBuilder().addDeparted(1).build();
+
+        assertThat(recovery.judge(standing("a", members, 1, 5), List.of(standing("b", members, 1, 5), back)))
                 .isEmpty();
     }
 
     @Test
-    void aRemovalThatHalfOfTheEarlierVotersHoldCannotHaveBeenUndone() {
-        Function<String, Standing> removing = node -> standing(node, voters("abc"), 2, 9).toBuilder()
-                .setCommitted(voters("abcd"))
-                .setTerm(3)
-                .build();
-
-        assertThat(recovery.judge(removing.apply("a"), List.of(removing.apply("b"), wiped("c"))))
-                .contains(new Recovery.Verdict(3, LogPoints.of(2, 9), 0));
-    }
-
-    @Test
-    void oneOfFourNeedsAllOthersBecauseTwoCanCommit() {
+    void oneOfFourNeedsAllOthersBecauseTwoCanCommitARemoval() {
         Members members = voters("abcd");
         List<Standing> answers = List.of(standing("b", members, 1, 5), standing("c", members, 1, 5));
 

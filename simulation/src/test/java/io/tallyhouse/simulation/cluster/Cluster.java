@@ -21,7 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** The machines, and which of them should hold each shard. The seed draws its size. */
+/** The machines, and which of them should hold each shard. The seed draws the shards and a spare machine. */
 public final class Cluster {
     private final World world;
     private final List<Machine> machines = new ArrayList<>();
@@ -32,13 +32,13 @@ public final class Cluster {
     private final Settings settings;
     private final int replicas;
 
-    public Cluster(World world, Map<String, String> settings) {
+    public Cluster(World world, int replicas, Map<String, String> settings) {
         Chance chance = world.chance();
         this.world = world;
         this.logs = new Logs(world);
         this.network = new Network(world, machines);
         this.settings = new Settings(settings);
-        this.replicas = chance.oneIn(5) ? 5 : 3;
+        this.replicas = replicas;
         int size = replicas + chance.below(2);
         for (int index = 0; index < size; index++) {
             machines.add(new Machine(Character.toString('a' + index), this, world));

@@ -11,6 +11,8 @@ public enum Fault {
     FULL_DISK,
     PARTITION,
     ONE_WAY_PARTITION,
+    /** Into two sides of any size. */
+    SPLIT,
     LATE_MESSAGES,
     CLOCK_STEP,
     HANDOVER,

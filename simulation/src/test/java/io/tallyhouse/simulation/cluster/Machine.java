@@ -9,6 +9,7 @@ import io.tallyhouse.simulation.disk.FileDatabases;
 import io.tallyhouse.simulation.world.World;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -130,8 +131,8 @@ public final class Machine {
         return isUp() || world.nowNanos() < seemsUpUntilNanos;
     }
 
-    boolean leads() {
-        return isUp() && !service.groups().ledHere().isEmpty();
+    Set<Integer> led() {
+        return isUp() ? service.groups().ledHere() : Set.of();
     }
 
     void setClockError(long errorMs) {

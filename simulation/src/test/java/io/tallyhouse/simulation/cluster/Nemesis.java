@@ -56,8 +56,9 @@ public final class Nemesis {
     }
 
     private Machine victim() {
-        List<Machine> leaders =
-                cluster.machines().stream().filter(Machine::leads).toList();
+        List<Machine> leaders = cluster.machines().stream()
+                .filter(machine -> !machine.led().isEmpty())
+                .toList();
         return chance.pick(leaders.isEmpty() || chance.oneIn(2) ? cluster.machines() : leaders);
     }
 
@@ -75,6 +76,7 @@ public final class Nemesis {
             case STALLED_DISK -> victim.process().stallDisk(lengthNanos());
             case FULL_DISK -> (chance.oneIn(3) ? cluster.machines() : List.of(victim)).forEach(this::fill);
             case PARTITION, ONE_WAY_PARTITION -> partition(victim, fault == Fault.PARTITION);
+            case SPLIT -> split();
             case LATE_MESSAGES ->
                 victim.endpoint().delay(chance.pick(cluster.machines()).id(), lengthNanos());
             case CLOCK_STEP ->
@@ -134,10 +136,21 @@ public final class Nemesis {
         world.after(lengthNanos(), cluster.network()::heal);
     }
 
+    private void split() {
+        List<Machine> side =
+                cluster.machines().stream().filter(_ -> chance.oneIn(2)).toList();
+        for (Machine from : cluster.machines()) {
+            for (Machine to : cluster.machines()) {
+                if (side.contains(from) != side.contains(to)) {
+                    cluster.network().cut(from.id(), to.id(), Network.Cut.SILENT);
+                }
+            }
+        }
+        world.after(lengthNanos(), cluster.network()::heal);
+    }
+
     private void loseData(Machine victim, Fault fault, Runnable loss) {
-        // A move of five may pass through four voters, of which two are no minority.
-        int minority = mover.isMoving() ? 1 : cluster.replicas() / 2;
-        if (!lostData.contains(victim) && lostData.size() >= minority) {
+        if (!lostData.contains(victim) && lostData.size() >= cluster.replicas() / 2) {
             return;
         }
         world.count(fault.toString());

@@ -1,0 +1,58 @@
+package io.tallyhouse.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.simulation.world.Outcome;
+import io.tallyhouse.simulation.world.World;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+
+/** For tests that strike shard 1 by a script, under the same checks of every command and read as the random runs. */
+abstract class ScriptedRun {
+    static final long SECOND = 1_000_000_000;
+
+    World world;
+    Cluster cluster;
+    List<Machine> holders;
+
+    /** The cluster is healthy before the steps, and must be again after them. */
+    void run(long seed, int replicas, Runnable steps) {
+        world = new World(seed, _ -> {});
+        cluster = new Cluster(world, replicas, Map.of("replication.log-retained-bytes", "1048576"));
+        holders = cluster.members(1).stream().map(cluster.network()::machine).toList();
+        world.after(120 * SECOND, () -> world.violated("the test takes too long"));
+        Outcome outcome = world.run(() -> {
+            cluster.machines().forEach(Machine::start);
+            cluster.awaitHealthy();
+            steps.run();
+            cluster.awaitHealthy();
+        });
+        assertThat(outcome.violation()).isEmpty();
+    }
+
+    Machine leader() {
+        return cluster.network().machine(cluster.status(1).orElseThrow().leader());
+    }
+
+    void write(Machine through) {
+        tables(through).settledNaming(new TableId(1, 1, 1));
+    }
+
+    void read(Machine through) {
+        tables(through).naming(new TableId(1, 1, 1));
+    }
+
+    private TableLifecycle tables(Machine node) {
+        Groups gateway = new Gateway(world, cluster, node, Duration.ofSeconds(5));
+        return new TableShards(
+                        gateway, cluster::shards, new MemoryObjectStore(InstantSource.system()), cluster.settings())
+                .lifecycle();
+    }
+}
