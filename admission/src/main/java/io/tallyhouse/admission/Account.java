@@ -3,6 +3,7 @@ package io.tallyhouse.admission;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.admission.proto.TenantReport;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,9 @@ final class Account {
     /** A backlog may be the workers' fault, so it never stops a tenant. */
     private static final int MAX_HALVINGS = 6;
 
+    private static final double REJECTIONS_PER_SECOND = 50;
+    private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
+
     private static final class Meter {
         final Bucket bucket;
         long used;
@@ -32,6 +36,7 @@ final class Account {
     private final Map<Limit, Long> defaults;
     private final Committers committers;
     private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
+    private final Bucket rejections;
     private Map<Limit, Long> overrides = Map.of();
     private long refused;
     private long unreportedRefusals;
@@ -44,6 +49,7 @@ final class Account {
         this.tenant = tenant;
         this.defaults = defaults;
         this.committers = committers;
+        this.rejections = new Bucket(Duration.ofSeconds(1), nowNanos);
         Limit.RATES.forEach(limit -> meters.put(limit, new Meter(limit, nowNanos)));
     }
 
@@ -93,6 +99,23 @@ final class Account {
         meter(limit).unreported += cost;
         hasNews = true;
         pay(limit, cost, nowNanos);
+    }
+
+    /** An operator who has raised a limit wants the tenant to reach it. */
+    synchronized boolean isPaced(Limit limit, long nowNanos) {
+        return allowed(limit) <= requireNonNull(defaults.get(limit)) && committers.anyBut(tenant, nowNanos);
+    }
+
+    /** Spaces out the replies to commits that were rejected. That slows a writer in a loop, and no commit that lands. */
+    synchronized long holdRejectionNanos(long nowNanos) {
+        if (!committers.anyBut(tenant, nowNanos)) {
+            return 0;
+        }
+        long holdNanos = Math.min(LONGEST_HOLD_NANOS, rejections.waitNanos(nowNanos));
+        if (holdNanos < LONGEST_HOLD_NANOS) {
+            rejections.spend(1 / REJECTIONS_PER_SECOND, nowNanos);
+        }
+        return holdNanos;
     }
 
     synchronized void countRefusal() {

@@ -59,6 +59,10 @@ public final class Accounts {
         }
     }
 
+    boolean othersCommit(int tenant) {
+        return committers.anyBut(tenant, nanoTime.getAsLong());
+    }
+
     Account of(int tenant) {
         Account known = byTenant.get(tenant);
         return known != null

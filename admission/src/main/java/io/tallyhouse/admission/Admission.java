@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, for every port of a node, whether a tenant's request runs now, waits or is refused. No method blocks or
@@ -44,10 +46,26 @@ public final class Admission {
         return enabled ? accounts.of(tenant).allowed(limit) : Long.MAX_VALUE;
     }
 
-    /** Refuses what {@link #admit} would refuse for a limit, and charges nothing: for before a body is read. */
-    public void check(int tenant, Work work, long requestBytes) {
+    /** Whether the work on this thread has other tenants' commits to keep out of the way of. */
+    public boolean othersCommit() {
+        return enabled && accounts.othersCommit(FairGroups.TENANT.orElse(FairGroups.MAINTENANCE));
+    }
+
+    /** Refuses what {@link #admit} would refuse at once, and charges nothing: for before a body is read. */
+    public void check(int tenant, Work kind, long requestBytes) {
         if (enabled) {
-            accounts.of(tenant).check(work.sized(requestBytes).limit(), nanoTime.getAsLong());
+            Work work = kind.sized(requestBytes);
+            Account account = accounts.of(tenant);
+            account.check(work.limit(), nanoTime.getAsLong());
+            Pacer pacer = pacer(account, work);
+            if (pacer != null) {
+                try {
+                    pacer.check(tenant);
+                } catch (RequestException refusal) {
+                    account.countRefusal();
+                    throw refusal;
+                }
+            }
         }
     }
 
@@ -60,21 +78,25 @@ public final class Admission {
         Account account = accounts.of(tenant);
         long cost = work.cost(requestBytes);
         account.checkAndSpend(work.limit(), cost, nanoTime.getAsLong());
-        FairQueue queue = queues.of(work);
-        Turn turn;
+        long weight = work.weight(work == Work.STORE ? cost + requestBytes : cost);
+        Pacer pacer = pacer(account, work);
+        Pass pass;
         try {
-            turn = queue.enter(tenant, work.weight(work == Work.STORE ? cost + requestBytes : cost));
+            pass = pacer == null
+                    ? queue(tenant, work, weight)
+                    : new PacedPass(
+                            tenant, work, pacer, pacer.enter(tenant, cost).thenApply(_ -> queue(tenant, work, weight)));
         } catch (RequestException overloaded) {
             account.countRefusal();
             throw overloaded;
         }
-        if (!turn.granted.isDone()) {
-            var _ = turn.granted.exceptionally(_ -> {
+        if (pass.turn().state() != CompletableFuture.State.SUCCESS) {
+            var _ = pass.turn().exceptionally(_ -> {
                 account.countRefusal();
                 return null;
             });
         }
-        return new QueuedPass(account, work, queue, turn, nanoTime);
+        return pass;
     }
 
     /** @param fingerprint the same for a request that is sent again */
@@ -106,5 +128,15 @@ public final class Admission {
 
     void tick() {
         queues.tick();
+    }
+
+    private @Nullable Pacer pacer(Account account, Work work) {
+        Bulk kind = work.bulk();
+        return kind != null && account.isPaced(work.limit(), nanoTime.getAsLong()) ? queues.pacerOf(kind) : null;
+    }
+
+    private Pass queue(int tenant, Work work, long weight) {
+        FairQueue queue = queues.of(work);
+        return new QueuedPass(accounts.of(tenant), work, queue, queue.enter(tenant, weight), nanoTime);
     }
 }

@@ -15,7 +15,7 @@ record FairGroups(Groups groups, Queues queues) implements Groups {
     static final ScopedValue<Integer> TENANT = ScopedValue.newInstance();
 
     /** All maintenance together is one caller, whose commands count for several: commits go first, and it goes on. */
-    private static final int MAINTENANCE = 0;
+    static final int MAINTENANCE = 0;
 
     private static final int MAINTENANCE_WEIGHT = 4;
     private static final int BYTES_PER_WEIGHT = 2 << 10;

@@ -14,12 +14,19 @@ public interface Pass {
         }
 
         @Override
+        public boolean runsLong() {
+            return false;
+        }
+
+        @Override
         public long moved(long bytes) {
             return 0;
         }
 
         @Override
-        public void finish(Outcome outcome, long replyBytes) {}
+        public long finish(Outcome outcome, long replyBytes) {
+            return 0;
+        }
     };
 
     enum Outcome {
@@ -43,8 +50,12 @@ public interface Pass {
      */
     CompletableFuture<Void> turn();
 
+    /** Whether it may keep a core for milliseconds, and so should have a thread that gives way to commits. */
+    boolean runsLong();
+
     /** Charges the bytes of a stream, and returns how many nanoseconds to pause it for. */
     long moved(long bytes);
 
-    void finish(Outcome outcome, long replyBytes);
+    /** Returns how many nanoseconds to hold its reply back for. */
+    long finish(Outcome outcome, long replyBytes);
 }

@@ -18,6 +18,11 @@ record QueuedPass(@Nullable Account account, Work work, FairQueue queue, Turn pl
     }
 
     @Override
+    public boolean runsLong() {
+        return work.runsLong();
+    }
+
+    @Override
     public long moved(long bytes) {
         if (account == null) {
             return 0;
@@ -28,12 +33,13 @@ record QueuedPass(@Nullable Account account, Work work, FairQueue queue, Turn pl
     }
 
     @Override
-    public void finish(Outcome outcome, long replyBytes) {
-        long lateCost =
-                work == Work.COMMIT && outcome == Outcome.REJECTED ? REJECTED_COMMIT_COST : work.replyCost(replyBytes);
+    public long finish(Outcome outcome, long replyBytes) {
+        boolean wasted = work == Work.COMMIT && outcome == Outcome.REJECTED;
+        long lateCost = wasted ? REJECTED_COMMIT_COST : work.replyCost(replyBytes);
         if (account != null && lateCost > 0) {
             account.spend(work.limit(), lateCost, nanoTime.getAsLong());
         }
         queue.leave(place, outcome == Outcome.DONE, work.weight(lateCost));
+        return account != null && wasted ? account.holdRejectionNanos(nanoTime.getAsLong()) : 0;
     }
 }

@@ -2,9 +2,9 @@ package io.tallyhouse.admission;
 
 import java.util.concurrent.CompletableFuture;
 
-/** One request's place in a {@link FairQueue}, whose lock guards it. */
+/** One request's place in a {@link FairQueue} or a {@link Pacer}, whose lock guards it. */
 final class Turn {
-    private static final int MAX_SLOTS = 16;
+    static final int MAX_SLOTS = 16;
 
     final int caller;
     final long weight;

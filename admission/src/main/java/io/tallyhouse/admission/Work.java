@@ -1,5 +1,7 @@
 package io.tallyhouse.admission;
 
+import org.jspecify.annotations.Nullable;
+
 /** The kinds of request: which limit pays for each, what it costs, and where it waits. */
 public enum Work {
     /** A body's bytes stand for its files and columns, and are known before it is parsed. */
@@ -47,6 +49,20 @@ public enum Work {
 
     Work sized(long requestBytes) {
         return this == COMMIT && requestBytes > SMALL_COMMIT_BYTES ? LARGE_COMMIT : this;
+    }
+
+    @Nullable
+    Bulk bulk() {
+        return switch (this) {
+            case DDL -> Bulk.DDL;
+            case LISTING -> Bulk.LISTINGS;
+            case LARGE_COMMIT, RESTORE -> Bulk.LARGE_COMMITS;
+            default -> null;
+        };
+    }
+
+    boolean runsLong() {
+        return this == LISTING || limit == Limit.LARGE_COMMITS;
     }
 
     Limit limit() {

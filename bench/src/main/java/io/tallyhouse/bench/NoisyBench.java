@@ -16,6 +16,7 @@ import io.tallyhouse.bench.noisy.Offenders;
 import io.tallyhouse.bench.noisy.Window;
 import io.tallyhouse.model.Futures;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +46,8 @@ import picocli.CommandLine.Option;
 final class NoisyBench extends Benchmark {
     /** Between windows, so that one offence's last requests do not count against the next. */
     private static final int GAP_SECONDS = 2;
+
+    private static final Duration SCRAPE_LEAD = Duration.ofMillis(500);
 
     @Mixin
     LoadOptions load;
@@ -86,7 +90,7 @@ final class NoisyBench extends Benchmark {
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
         List<List<Offence>> stages = stages();
-        Offenders offenders = new Offenders(target, scale, stages);
+        Offenders offenders = new Offenders(target, scale, windowSeconds(), stages);
         TimedRun run = TimedRun.prepare(target, workload, Map.of(), new Writers.Style(false, false));
         RunClock clock = RunClock.startingSoon(workload);
         List<CompletableFuture<Map<String, Long>>> answers = new ArrayList<>();
@@ -98,6 +102,12 @@ final class NoisyBench extends Benchmark {
                             (Noise noise, Void _) -> noise.stop(),
                             Thread::startVirtualThread));
         }
+        // Between the windows, since a scrape is work too.
+        List<CompletableFuture<Double>> cpuNanos = IntStream.rangeClosed(0, stages.size())
+                .mapToObj(stage -> CompletableFuture.supplyAsync(
+                        () -> target.metrics().cpuNanos(),
+                        clock.at(startNanos(workload, stage) - SCRAPE_LEAD.toNanos())))
+                .toList();
         WriterReport writers = run.measure(clock);
 
         Timings times = run.writers().commitTimes();
@@ -114,6 +124,8 @@ final class NoisyBench extends Benchmark {
                     times.of(during),
                     times.of(during.and(commit -> attacked.contains(
                             run.fleet().tables().get(commit.table()).shard()))),
+                    (Futures.await(cpuNanos.get(windows.size() + 1)) - Futures.await(cpuNanos.get(windows.size())))
+                            / (double) (startNanos(workload, 1) - startNanos(workload, 0)),
                     Futures.await(answers.get(windows.size()))));
         }
         boolean withinTarget = windows.stream().allMatch(window -> window.isAsGoodAs(windows.getFirst()));
@@ -132,6 +144,8 @@ final class NoisyBench extends Benchmark {
         if (chosen.size() > 1) {
             stages.add(chosen);
         }
+        // It shows how much of a difference is only the passing of time.
+        stages.add(List.of());
         return stages;
     }
 

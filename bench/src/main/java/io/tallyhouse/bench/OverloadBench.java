@@ -2,6 +2,7 @@ package io.tallyhouse.bench;
 
 import com.google.common.base.Preconditions;
 import com.google.common.io.Closer;
+import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
@@ -52,19 +53,21 @@ final class OverloadBench extends Benchmark {
             description = "The most commits a second that `bench commit` gets from this cluster.")
     int capacity;
 
-    @Option(names = "--generators", paramLabel = "N", description = "Each has 512 connections a node (default: 4).")
-    int generators = 4;
+    @Option(names = "--generators", paramLabel = "N", description = "Each has 512 connections a node (default: 8).")
+    int generators = 8;
 
     @Mixin
     LoadOptions load;
 
     /**
+     * @param arrivedPerSecond what the generators managed to send
      * @param surgeSeconds until the surge's last answer, which is what the rate is taken over
      * @param secondsAfter the steady load in each second after the surge was due to end
      * @param recoverySeconds how many of those passed before the first that was back to normal
      */
     record OverloadReport(
             int capacity,
+            long arrivedPerSecond,
             long acknowledgedPerSecond,
             double surgeSeconds,
             Map<String, Long> surgeMisses,
@@ -82,6 +85,14 @@ final class OverloadBench extends Benchmark {
 
         @Override
         public void print(PrintWriter out) {
+            WriterReport.line(
+                    out,
+                    "arrived",
+                    String.format(
+                            Locale.ROOT,
+                            "%,d a second, %.1f times capacity",
+                            arrivedPerSecond,
+                            (double) arrivedPerSecond / capacity));
             WriterReport.line(
                     out,
                     "rate",
@@ -147,10 +158,12 @@ final class OverloadBench extends Benchmark {
                 .count();
 
         long acknowledged = during.count() - during.misses();
+        long offered = during.count();
         Map<String, Long> misses = new TreeMap<>();
         List<Verdict> checks = new ArrayList<>(List.of(steady.check(0)));
         for (Surge surge : surges) {
             Latency all = surge.writers().commitTimes().timed();
+            offered += all.count();
             acknowledged += all.count() - all.misses();
             surge.writers()
                     .ledger()
@@ -160,9 +173,21 @@ final class OverloadBench extends Benchmark {
         }
         double surgeSeconds = (lastAnswerNanos - start.toNanos()) / 1e9;
         long rate = Math.round(acknowledged / surgeSeconds);
+        long arrived =
+                Math.round((offered - misses.getOrDefault("commit: " + Reply.NOT_SENT.kind(), 0L)) / surgeSeconds);
         boolean withinTarget = rate >= 0.9 * capacity && recoverySeconds <= RECOVERY_SECONDS;
         return new OverloadReport(
-                capacity, rate, surgeSeconds, misses, before, during, after, recoverySeconds, withinTarget, checks);
+                capacity,
+                arrived,
+                rate,
+                surgeSeconds,
+                misses,
+                before,
+                during,
+                after,
+                recoverySeconds,
+                withinTarget,
+                checks);
     }
 
     private Workload surge(Workload steady, int generator) {

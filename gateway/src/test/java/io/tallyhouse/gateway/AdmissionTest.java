@@ -133,6 +133,21 @@ class AdmissionTest {
     }
 
     @Test
+    void aWriterThatLoopsOnAConflictIsSlowedAndItsTenantStillCommits() {
+        TestTable table = acme.table("t");
+        other.table("t").append("a");
+        String stale = table.body("append", "", ",'base-snapshot-id':7");
+        long startNanos = System.nanoTime();
+
+        for (int attempt = 0; attempt < 160; attempt++) {
+            assertThat(table.commit(stale).status()).isEqualTo(409);
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(2));
+        assertThat(table.append("a")).isEqualTo(1);
+    }
+
+    @Test
     void aConnectionPastTheTenantsLimitIsRefusedAndClosed() throws IOException {
         set("{'connections':1}");
         other.caller.get("/v1/config").ok();

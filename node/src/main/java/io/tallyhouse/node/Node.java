@@ -148,7 +148,8 @@ final class Node implements AutoCloseable {
         Pulse pulse = own(new Pulse(admission));
         Groups groups = admission.sharing(direct);
         ObjectStore objects = store.objects();
-        TableShards shards = new TableShards(groups, new MappedShards(cluster), objects, settings);
+        TableShards shards =
+                new TableShards(groups, new MappedShards(cluster), objects, settings, admission::othersCommit);
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(
                 groups,

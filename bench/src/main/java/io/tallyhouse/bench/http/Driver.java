@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhouse.model.Scheduling;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -36,15 +37,23 @@ public final class Driver implements AutoCloseable {
 
     private static final int CONNECTIONS_PER_NODE = 512;
 
-    private final int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("driver", true), NioIoHandler.newFactory());
+    private final int threads;
+    private final EventLoopGroup group;
     private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
-
     private final SSLContext trust;
+    private final Duration longestQueueing;
 
     public Driver(SSLContext trust) {
+        this(trust, Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4), Scheduling.PROMPT, PATIENCE);
+    }
+
+    /** @param longestQueueing a request that has had no connection for this long is not sent */
+    public Driver(SSLContext trust, int threads, Scheduling scheduling, Duration longestQueueing) {
         this.trust = trust;
+        this.threads = threads;
+        this.longestQueueing = longestQueueing;
+        this.group = new MultiThreadIoEventLoopGroup(
+                threads, scheduling.threads(new DefaultThreadFactory("driver", true)), NioIoHandler.newFactory());
     }
 
     /** The request is built on a driver thread, and the future completes on it, so neither may block. */
@@ -66,7 +75,8 @@ public final class Driver implements AutoCloseable {
                         (EventLoop) thread,
                         dialler,
                         () -> secure ? Optional.of(encryption(node)) : Optional.empty(),
-                        CONNECTIONS_PER_NODE / threads))
+                        CONNECTIONS_PER_NODE / threads,
+                        longestQueueing))
                 .toList();
     }
 

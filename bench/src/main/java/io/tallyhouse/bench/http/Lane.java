@@ -18,6 +18,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.model.store.UploadReceipts;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -34,12 +35,19 @@ final class Lane {
     private final EventLoop thread;
     private final Bootstrap dialler;
     private final int maxConnections;
+    private final long longestQueueingNanos;
     private final Deque<Connection> idle = new ArrayDeque<>();
     private final Deque<Pending> waiting = new ArrayDeque<>();
     private int connections;
     private int dialling;
 
-    Lane(EventLoop thread, Bootstrap dialler, Supplier<Optional<SslHandler>> encryption, int maxConnections) {
+    Lane(
+            EventLoop thread,
+            Bootstrap dialler,
+            Supplier<Optional<SslHandler>> encryption,
+            int maxConnections,
+            Duration longestQueueing) {
+        this.longestQueueingNanos = longestQueueing.toNanos();
         this.thread = thread;
         this.maxConnections = maxConnections;
         this.dialler = dialler.clone(thread).handler(new ChannelInitializer<>() {
@@ -66,7 +74,7 @@ final class Lane {
     }
 
     private void dispatch() {
-        while (!waiting.isEmpty() && System.nanoTime() - waiting.element().queuedNanos() > Driver.PATIENCE.toNanos()) {
+        while (!waiting.isEmpty() && System.nanoTime() - waiting.element().queuedNanos() > longestQueueingNanos) {
             waiting.remove().reply().complete(Reply.NOT_SENT);
         }
         while (!waiting.isEmpty() && !idle.isEmpty()) {

@@ -38,9 +38,14 @@ public final class Target implements AutoCloseable {
     private final List<TenantCredentials> tenants = Collections.synchronizedList(new ArrayList<>());
 
     private Target(
-            List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress, @Nullable ScratchCluster own) {
+            List<URI> urls,
+            SSLContext trust,
+            Driver driver,
+            String adminToken,
+            PrintWriter progress,
+            @Nullable ScratchCluster own) {
         this.trust = trust;
-        this.driver = new Driver(trust);
+        this.driver = driver;
         this.urls = urls;
         this.adminToken = adminToken;
         this.progress = progress;
@@ -51,13 +56,19 @@ public final class Target implements AutoCloseable {
     }
 
     public static Target given(List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress) {
-        return new Target(urls, trust, adminToken, progress, null);
+        return new Target(urls, trust, new Driver(trust), adminToken, progress, null);
+    }
+
+    /** The same cluster, for timed requests through another driver, which it closes. */
+    public Target through(Driver other) {
+        return new Target(urls, trust, other, "", progress, null);
     }
 
     /** Takes over the cluster, and ends it when closed. */
     public static Target own(ScratchCluster cluster, PrintWriter progress) throws IOException {
+        SSLContext trust = cluster.nodes().trust();
         return new Target(
-                cluster.urls(), cluster.nodes().trust(), cluster.nodes().adminToken(), progress, cluster);
+                cluster.urls(), trust, new Driver(trust), cluster.nodes().adminToken(), progress, cluster);
     }
 
     public List<URI> urls() {

@@ -10,13 +10,13 @@ import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.client.Table;
-import io.tallyhouse.client.http.Json;
-import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
  */
 final class HugeTable {
     private static final String NAME = "huge";
+    private static final int TAIL_BYTES = 2 << 10;
+    private static final Pattern NEXT_TOKEN = Pattern.compile("\"next-page-token\":\"([^\"]+)\"");
 
     private final Offender owner;
     private final Table table;
@@ -64,21 +66,21 @@ final class HugeTable {
         }
     }
 
-    void listAll(Noise noise) throws IOException {
+    void listAll(Noise noise) {
         Driver driver = noise.driver(Offence.HUGE);
         String token = "";
         do {
             String path = "/" + NAME + "/files?pageSize=1000" + (token.isEmpty() ? "" : "&pageToken=" + token);
             Reply page = noise.count("page of files", owner.send(driver, "GET", path, new byte[0]));
-            token = page.isSuccess()
-                    ? URLEncoder.encode(
-                            Json.MAPPER
-                                    .readTree(page.body())
-                                    .path("next-page-token")
-                                    .asText(""),
-                            UTF_8)
-                    : "";
+            token = page.isSuccess() ? nextToken(page.body()) : "";
         } while (!token.isEmpty() && noise.pause(Duration.ZERO));
+    }
+
+    /** It ends the page. Parsing the rest would take the machine's cores from the nodes. */
+    private static String nextToken(byte[] page) {
+        int tailBytes = Math.min(page.length, TAIL_BYTES);
+        Matcher token = NEXT_TOKEN.matcher(new String(page, page.length - tailBytes, tailBytes, UTF_8));
+        return token.find() ? URLEncoder.encode(token.group(1), UTF_8) : "";
     }
 
     private String upload(int serial) {

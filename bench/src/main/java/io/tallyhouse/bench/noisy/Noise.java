@@ -3,6 +3,7 @@ package io.tallyhouse.bench.noisy;
 import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.bench.load.Background;
+import io.tallyhouse.model.Scheduling;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,7 +12,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLContext;
 
-/** One stretch of misbehaviour, on connections of its own, and a count of what came of it. */
+/**
+ * One stretch of misbehaviour, on connections of its own, and a count of what came of it. Real offenders have machines
+ * of their own, so these do their network work at background priority.
+ */
 public final class Noise {
     private final Background threads = new Background();
     private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
@@ -38,7 +42,7 @@ public final class Noise {
     }
 
     Driver driver(Offence offence) {
-        return drivers.computeIfAbsent(offence, _ -> new Driver(trust));
+        return drivers.computeIfAbsent(offence, _ -> new Driver(trust, 1, Scheduling.BACKGROUND, Driver.PATIENCE));
     }
 
     void repeat(Offence offence, int copies, Background.Step step) {

@@ -6,11 +6,9 @@ import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.TableId;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,11 +20,11 @@ public final class Offenders {
     private static final int FLOOD = 100;
     private static final int CALLERS = 256;
     private static final int CONNECTIONS = 10_000;
+    private static final int LOITERERS = 4;
     private static final int CROWD = 300;
-    private static final int HUGE_COMMITS = 40;
+    private static final int HUGE_COMMITS_PER_MINUTE = 80;
     private static final int HUGE_COMMIT_FILES = 5_000;
     private static final int HUGE_CALLERS = 4;
-    private static final Duration CONNECTING_TIME = Duration.ofSeconds(2);
 
     private final double scale;
     private final SSLContext trust;
@@ -43,7 +41,7 @@ public final class Offenders {
     private final List<Offender> crowd;
 
     /** @param scale multiplies the numbers of callers, connections, tenants and files, and the flood's rate */
-    public Offenders(Target target, double scale, List<List<Offence>> stages) {
+    public Offenders(Target target, double scale, int seconds, List<List<Offence>> stages) {
         this.scale = scale;
         trust = target.trust();
         creator = Offender.create(target);
@@ -54,7 +52,8 @@ public final class Offenders {
                 new Loiterers(Offender.create(target), stormed.storage().keys().endpoints());
         hugeTables = stages.stream()
                 .filter(stage -> stage.contains(Offence.HUGE))
-                .map(_ -> new HugeTable(target, HUGE_COMMITS, scaled(HUGE_COMMIT_FILES)))
+                .map(_ -> new HugeTable(
+                        target, Math.ceilDiv(HUGE_COMMITS_PER_MINUTE * seconds, 60), scaled(HUGE_COMMIT_FILES)))
                 .toList();
         crowd = Parallel.map(
                 "Creating small offenders",
@@ -77,7 +76,8 @@ public final class Offenders {
             switch (offence) {
                 case TABLES -> createTables(noise, offence, creator, TABLES_PER_SECOND);
                 case TABLE_FLOOD -> createTables(noise, offence, flooder, TABLES_PER_SECOND * FLOOD * scale);
-                case CONNECTIONS -> loiter(noise);
+                case CONNECTIONS ->
+                    noise.repeat(offence, LOITERERS, () -> loiterers.hold(scaled(CONNECTIONS / LOITERERS), noise));
                 case RETRY_STORM -> storm(noise);
                 case HUGE -> {
                     HugeTable huge = hugeTables.get(hugeStarts.getAndIncrement());
@@ -96,17 +96,6 @@ public final class Offenders {
                 offence,
                 scaled(CALLERS),
                 () -> noise.count(offence.label(), offender.createTable(noise.driver(offence), offender.newName())));
-    }
-
-    private void loiter(Noise noise) {
-        for (int index = 0; index < scaled(CONNECTIONS); index++) {
-            int connection = index;
-            noise.repeat(Offence.CONNECTIONS, 1, () -> {
-                if (noise.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(CONNECTING_TIME.toNanos())))) {
-                    loiterers.hold(connection, noise);
-                }
-            });
-        }
     }
 
     private void storm(Noise noise) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.noisy;
 
+import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.bench.load.RunClock;
@@ -7,6 +8,7 @@ import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.Writers;
+import io.tallyhouse.model.Scheduling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -14,10 +16,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** One of an overload's generators. Each has its own tenants, thread and connections, or it would be the bottleneck. */
 public record Surge(Target lanes, Fleet fleet, Plan plan, Writers writers) implements AutoCloseable {
+    /** A backlog in the generator would keep the surge going after its end. */
+    private static final Duration LONGEST_QUEUEING = Duration.ofMillis(250);
+
     public static Surge prepare(Target target, Workload workload) {
         Fleet fleet = Fleet.create(target, workload, Map.of());
         Plan plan = new Plan(workload);
-        Target lanes = Target.given(target.urls(), target.trust(), "", target.progress());
+        Target lanes = target.through(new Driver(target.trust(), 1, Scheduling.PATIENT, LONGEST_QUEUEING));
         Writers writers = new Writers(lanes, fleet, plan, new Writers.Style(false, false));
         writers.prepare();
         return new Surge(lanes, fleet, plan, writers);
@@ -28,6 +33,7 @@ public record Surge(Target lanes, Fleet fleet, Plan plan, Writers writers) imple
         RunClock own = new RunClock(run.start().plus(after), run.startNanos() + after.toNanos());
         CompletableFuture<Long> ended = new CompletableFuture<>();
         Thread.ofPlatform().name("surge").daemon().start(() -> {
+            Scheduling.PATIENT.applyToThisThread();
             try {
                 writers.run(own);
                 ended.complete(run.elapsedNanos());

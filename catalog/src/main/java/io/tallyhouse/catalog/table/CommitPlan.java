@@ -34,7 +34,12 @@ final class CommitPlan {
     /** A part is a few milliseconds' work for the shard. A removal counts twice. */
     private static final int PART_CHANGES = 512;
 
-    private static final int PART_BYTES = 1 << 20;
+    /** What the shard's other tables hardly notice. */
+    private static final int SMALL_PART_CHANGES = 64;
+    /** Each part takes three round trips, and the table's own writers wait for two of them. */
+    private static final int MAX_SMALL_PARTS = 1024;
+
+    private static final int BYTES_PER_CHANGE = 2 << 10;
 
     private final Commit commit;
     private final Map<String, Addition.Builder> additions = new LinkedHashMap<>();
@@ -88,7 +93,17 @@ final class CommitPlan {
 
     /** At least one. */
     List<FileChanges> parts() {
-        Parts parts = new Parts();
+        return parts(PART_CHANGES);
+    }
+
+    /** For a commit that must be staged while other tenants commit. */
+    List<FileChanges> smallParts() {
+        int changes = 2 * removals.size() + references.size() + additions.size();
+        return parts(Math.clamp(changes / MAX_SMALL_PARTS, SMALL_PART_CHANGES, PART_CHANGES));
+    }
+
+    private List<FileChanges> parts(int partChanges) {
+        Parts parts = new Parts(partChanges);
         removals.values().forEach(removal -> parts.withRoom(removal, 2).addRemovals(removal));
         references.values().forEach(reference -> parts.withRoom(reference, 1).addReferences(reference));
         for (Addition.Builder each : additions.values()) {
@@ -206,11 +221,16 @@ final class CommitPlan {
 
     private static final class Parts {
         private final List<FileChanges.Builder> all = new ArrayList<>(List.of(FileChanges.newBuilder()));
+        private final int maxChanges;
         private int changes;
         private int bytes;
 
+        Parts(int maxChanges) {
+            this.maxChanges = maxChanges;
+        }
+
         FileChanges.Builder withRoom(MessageLite change, int weight) {
-            if (changes >= PART_CHANGES || bytes >= PART_BYTES) {
+            if (changes >= maxChanges || bytes >= maxChanges * BYTES_PER_CHANGE) {
                 all.add(FileChanges.newBuilder());
                 changes = 0;
                 bytes = 0;

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
@@ -39,14 +40,22 @@ final class Committer implements Commits {
     private final Tables tables;
     private final Pins pins;
     private final RandomGenerator random;
+    private final BooleanSupplier othersCommit;
 
-    Committer(ShardClient shards, StoreChecks store, Tables tables, Pins pins, RandomGenerator random) {
+    Committer(
+            ShardClient shards,
+            StoreChecks store,
+            Tables tables,
+            Pins pins,
+            RandomGenerator random,
+            BooleanSupplier othersCommit) {
         this.shards = shards;
         this.store = store;
         this.rechecks = new Rechecks(shards, store);
         this.tables = tables;
         this.pins = pins;
         this.random = random;
+        this.othersCommit = othersCommit;
     }
 
     @Override
@@ -152,6 +161,9 @@ final class Committer implements Commits {
         List<FileChanges> parts = plan.parts();
         if (parts.size() == 1) {
             return land.setChanges(parts.getFirst()).build();
+        }
+        if (othersCommit.getAsBoolean()) {
+            parts = plan.smallParts();
         }
         long stage = random.nextLong() | 1;
         for (int index = 0; index < parts.size(); index++) {

@@ -9,6 +9,7 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.replication.Groups;
 import java.security.SecureRandom;
+import java.util.function.BooleanSupplier;
 
 /** Any node's way to the tables of every shard. */
 public final class TableShards {
@@ -17,11 +18,17 @@ public final class TableShards {
     private final Catalog catalog;
 
     public TableShards(Groups groups, ShardCount shardCount, ObjectStore store, Settings settings) {
+        this(groups, shardCount, store, settings, () -> false);
+    }
+
+    /** @param othersCommit asked on a large commit's thread; if so, the commit takes smaller steps, and longer */
+    public TableShards(
+            Groups groups, ShardCount shardCount, ObjectStore store, Settings settings, BooleanSupplier othersCommit) {
         this.shards = new ShardClient(groups, shardCount, settings);
         this.upkeep = new ShardUpkeep(shards, settings.get(TableSettings.STEP_ROWS));
         Tables tables = new ShardTables(shards);
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
-        Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom());
+        Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom(), othersCommit);
         this.catalog = new Catalog(shards::shards, tables, commits, pins, upkeep, new ShardInventory(shards));
     }
 

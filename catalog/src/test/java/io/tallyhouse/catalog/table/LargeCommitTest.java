@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A commit of many files takes many commands, and its sender may die after any of them. */
@@ -89,14 +90,37 @@ final class LargeCommitTest {
         assertThat(table.append(files.getFirst())).isEqualTo(2);
     }
 
-    private static Commits dyingAfter(int commands, EventsTable table) {
+    @ParameterizedTest
+    @CsvSource({"512, 1", "1200, 57"})
+    void besideOthersCommitsOneThatIsStagedTakesSmallerSteps(int count, int commands) {
+        EventsTable table = new EventsTable(Map.of());
+        List<FileEntry> files = IntStream.range(0, count)
+                .mapToObj(each -> table.data("f" + each))
+                .toList();
         AtomicInteger left = new AtomicInteger(commands);
+
+        counting(left, table, true)
+                .commit(
+                        table.ref,
+                        Commit.newBuilder()
+                                .addSnapshots(draft(Operation.APPEND, files))
+                                .build());
+
+        assertThat(left).hasValue(0);
+        assertThat(table.paths(1)).hasSize(count).doesNotHaveDuplicates();
+    }
+
+    private static Commits dyingAfter(int commands, EventsTable table) {
+        return counting(new AtomicInteger(commands), table, false);
+    }
+
+    private static Commits counting(AtomicInteger left, EventsTable table, boolean othersCommit) {
         Groups dying = Reflection.newProxy(
                 Groups.class,
                 (proxy, method, arguments) -> method.getName().equals("propose") && left.getAndDecrement() <= 0
                         ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("died"))
                         : method.invoke(table.memory.groups(), arguments));
-        return new TableShards(dying, () -> 1, table.memory.store(), Settings.DEFAULTS)
+        return new TableShards(dying, () -> 1, table.memory.store(), Settings.DEFAULTS, () -> othersCommit)
                 .catalog()
                 .commits();
     }

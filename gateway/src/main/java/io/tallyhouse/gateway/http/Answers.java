@@ -5,10 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tallyhouse.admission.Admission;
-import io.tallyhouse.admission.Pass;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Scheduling;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +17,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -26,12 +27,13 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the handlers of admitted requests: by a handler's shortcut if it has one, or else on a virtual thread. */
+/** Runs the handlers of admitted requests: by a handler's shortcut if it has one, or else on a thread. */
 final class Answers {
     private static final Logger LOG = LoggerFactory.getLogger(Answers.class);
     /** Parsing this much holds a network thread's other connections for a fraction of a millisecond. */
     private static final int MAX_SHORTCUT_BYTES = 16 << 10;
 
+    private static final int MAX_LONG_THREADS = 64;
     private static final Duration DRAIN = Duration.ofSeconds(2);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
@@ -42,6 +44,17 @@ final class Answers {
 
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("request").factory());
+    /** Long work on a virtual thread would keep a carrier, and a core, from requests that are in a hurry. */
+    private final ExecutorService longThreads = new ThreadPoolExecutor(
+            0,
+            MAX_LONG_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Scheduling.PATIENT.threads(
+                    Thread.ofPlatform().name("long-request-", 1).daemon().factory()),
+            (overflow, _) -> threads.execute(overflow));
+
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger unanswered = new AtomicInteger();
 
@@ -61,6 +74,23 @@ final class Answers {
             reply.accept(response);
             unanswered.decrementAndGet();
         };
+        CompletableFuture<Void> turn = exchange.pass().turn();
+        if (turn.state() == CompletableFuture.State.SUCCESS) {
+            run(exchange, network, done);
+        } else {
+            var _ = turn.whenCompleteAsync(
+                    (_, refusal) -> {
+                        if (refusal == null) {
+                            run(exchange, network, done);
+                        } else {
+                            done.accept(failure(exchange, refusal));
+                        }
+                    },
+                    network);
+        }
+    }
+
+    private void run(Exchange exchange, Executor network, Consumer<Response> done) {
         if (exchange.route().handler() instanceof Handler.WithShortcut handler && mayTakeShortcut(exchange)) {
             var _ = guarded(() -> onBehalf(exchange, () -> handler.tryShortcut(exchange.request())))
                     .whenCompleteAsync(
@@ -87,29 +117,22 @@ final class Answers {
             Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
         }
         threads.shutdownNow();
+        longThreads.shutdownNow();
     }
 
     private boolean mayTakeShortcut(Exchange exchange) {
-        return !stopping
-                && exchange.bodyBytes() <= MAX_SHORTCUT_BYTES
-                && exchange.pass().turn().state() == CompletableFuture.State.SUCCESS
-                && exchange.isCallerConfirmed();
+        return !stopping && exchange.bodyBytes() <= MAX_SHORTCUT_BYTES && exchange.isCallerConfirmed();
     }
 
     private void onThread(Exchange exchange, Executor network, Consumer<Response> done) {
         try {
-            threads.execute(() -> done.accept(answerInTurn(exchange)));
+            (exchange.pass().runsLong() ? longThreads : threads).execute(() -> done.accept(answerInTurn(exchange)));
         } catch (RejectedExecutionException stopped) {
             network.execute(() -> done.accept(Response.error(stopping())));
         }
     }
 
     private Response answerInTurn(Exchange exchange) {
-        try {
-            Futures.await(exchange.pass().turn());
-        } catch (RequestException refusal) {
-            return Response.error(refusal);
-        }
         return finish(exchange, stopping ? Response.error(stopping()) : onBehalf(exchange, () -> answer(exchange)));
     }
 
@@ -148,8 +171,7 @@ final class Answers {
     /** Ends the request's turn. */
     private static Response finish(Exchange exchange, Response response) {
         int replyBytes = response.message().content().readableBytes();
-        exchange.pass()
-                .finish(Pass.Outcome.ofHttpStatus(response.message().status().code()), replyBytes);
+        exchange.endTurn(response.message().status().code(), replyBytes);
         try {
             exchange.holdReply(replyBytes);
             return response;

@@ -141,25 +141,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void answer(ChannelHandlerContext context, Exchange exchange, Response response, boolean reuse) {
         activeAtNanos = System.nanoTime();
         handlerRunning = false;
-        send(context, response, reuse).addListener(_ -> {
-            exchange.release();
-            if (reuse) {
-                resume(context);
-            } else {
-                context.close();
-            }
-        });
+        after(
+                context,
+                exchange.holdNanos(),
+                () -> send(context, response, reuse).addListener(_ -> {
+                    exchange.release();
+                    if (reuse) {
+                        resume(context);
+                    } else {
+                        context.close();
+                    }
+                }));
     }
 
     private void refuse(ChannelHandlerContext context, RequestException refusal) {
         answering = true;
         keepAlive &= !standing.isTurnedAway();
         discarding = !keepAlive;
-        long delayNanos = standing.refused(refusal.failure());
+        after(context, standing.refused(refusal.failure()), () -> sendRefusal(context, refusal));
+    }
+
+    private static void after(ChannelHandlerContext context, long delayNanos, Runnable sending) {
         if (delayNanos > 0) {
-            context.executor().schedule(() -> sendRefusal(context, refusal), delayNanos, TimeUnit.NANOSECONDS);
+            context.executor().schedule(sending, delayNanos, TimeUnit.NANOSECONDS);
         } else {
-            sendRefusal(context, refusal);
+            sending.run();
         }
     }
 

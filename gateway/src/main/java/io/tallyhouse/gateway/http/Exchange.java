@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway.http;
 
-import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -17,7 +16,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted request, from its head to its response. One thread at a time uses it. */
@@ -25,22 +23,8 @@ final class Exchange {
     /** A parsed body takes several times the memory of its text. */
     static final int BODY_WEIGHT = 4;
 
-    /** What a JSON tree adds for each value and each container. A body of "[{},{},..." is nearly all that. */
-    private static final int VALUE_BYTES = 32;
-
-    private static final int CONTAINER_BYTES = 96;
-
     /** A thread's stack, the headers and a small response. */
     private static final int OVERHEAD_BYTES = 16 << 10;
-
-    /** By character. A table costs no mispredicted branches. */
-    private static final int[] TREE_BYTES = IntStream.range(0, 256)
-            .map(character -> switch (character) {
-                case ',', ':' -> VALUE_BYTES;
-                case '{', '[' -> CONTAINER_BYTES;
-                default -> 0;
-            })
-            .toArray();
 
     private final long startNanos = System.nanoTime();
     private final HttpRequest head;
@@ -50,8 +34,8 @@ final class Exchange {
     private final @Nullable Permit permit;
     private final long maxBodyBytes;
     private final MemoryBudget budget;
-    private byte[] body = new byte[0];
-    private int bodyBytes;
+    private final Body body = new Body();
+    private long holdNanos;
     private long chargedBytes;
     private Pass pass = Pass.FREE;
 
@@ -79,11 +63,10 @@ final class Exchange {
         if (added == 0) {
             return;
         }
-        checkSize((long) bodyBytes + added);
-        body = Bytes.ensureCapacity(body, bodyBytes + added, bodyBytes);
-        content.readBytes(body, bodyBytes, added);
-        charge(weight(bodyBytes, bodyBytes + added));
-        bodyBytes += added;
+        checkSize((long) body.size() + added);
+        long treeBytes = body.append(content);
+        // A stranger's is never parsed as JSON. So the strangers that a node admits cannot fill their shared part.
+        charge(route.audience() == Audience.ANYONE ? added : (long) added * BODY_WEIGHT + treeBytes);
     }
 
     Request request() {
@@ -93,21 +76,21 @@ final class Exchange {
                 encodedPath,
                 question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
                 head.headers(),
-                body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
+                body.bytes());
     }
 
     /** Takes the whole request to its queue. The operator and health checks never wait. */
     void enter(Admission admission) {
         if (client != null) {
-            pass = admission.admit(client.tenant().id(), route.work(), bodyBytes);
+            pass = admission.admit(client.tenant().id(), route.work(), body.size());
         } else if (route.work() == Work.SIGN_IN) {
             pass = admission.admitStranger(
-                    Objects.hash(Arrays.hashCode(body), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+                    Objects.hash(Arrays.hashCode(body.bytes()), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
         }
     }
 
     int bodyBytes() {
-        return bodyBytes;
+        return body.size();
     }
 
     /** It may block. */
@@ -123,6 +106,15 @@ final class Exchange {
 
     Pass pass() {
         return pass;
+    }
+
+    void endTurn(int status, long replyBytes) {
+        holdNanos = pass.finish(Pass.Outcome.ofHttpStatus(status), replyBytes);
+    }
+
+    /** How long admission wants the reply held back. */
+    long holdNanos() {
+        return holdNanos;
     }
 
     /** A reply counts until the client has taken it. One to a read is refused if there is no room. */
@@ -157,18 +149,6 @@ final class Exchange {
         if (bytes > maxBodyBytes) {
             throw Failure.TOO_LARGE.because("the request body is too large: the limit is " + maxBodyBytes + " bytes");
         }
-    }
-
-    private long weight(int from, int to) {
-        if (route.audience() == Audience.ANYONE) {
-            // It is never parsed as JSON. So the strangers that a node admits cannot fill their shared part of memory.
-            return (long) to - from;
-        }
-        long bytes = (long) (to - from) * BODY_WEIGHT;
-        for (int i = from; i < to; i++) {
-            bytes += TREE_BYTES[Byte.toUnsignedInt(body[i])];
-        }
-        return bytes;
     }
 
     private void charge(long bytes) {

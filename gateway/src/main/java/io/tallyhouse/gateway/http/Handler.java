@@ -3,7 +3,7 @@ package io.tallyhouse.gateway.http;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers one route. It runs on a virtual thread of its own, may block, and refuses by throwing a {@code Failure}. */
+/** Answers one route. It runs on a thread of its own, may block, and refuses by throwing a {@code Failure}. */
 public interface Handler {
     Response handle(Request request);
 
