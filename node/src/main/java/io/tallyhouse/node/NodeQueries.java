@@ -12,6 +12,7 @@ import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
 import io.tallyhouse.query.service.Queries;
+import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.transport.PemTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,7 +35,11 @@ final class NodeQueries implements AutoCloseable {
                 Trust.of(config.tlsSources().flatMap(PemTls.Sources::authority)));
         Optional<InetSocketAddress> address = config.flightListenAddress();
         this.flight = address.isPresent()
-                ? Optional.of(new FlightPort(address.get(), self, security.tls()::http2Context))
+                ? Optional.of(new FlightPort(
+                        address.get(),
+                        self,
+                        security.tls()::http2Context,
+                        config.settings().get(QuerySettings.FLIGHT_CONNECTIONS)))
                 : Optional.empty();
     }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.arrow.flight.CallHeaders;
 import org.apache.arrow.flight.FlightConstants;
 import org.apache.arrow.flight.FlightProducer.CallContext;
@@ -30,12 +31,15 @@ final class Callers implements CallHeaderAuthenticator {
     private static final int MAX_HEADER_CHARS = 2048;
 
     private final Tallyhouse house;
+    private final Consumer<String> onCall;
     private final Cache<String, Tenant> signedIn = Caffeine.newBuilder()
             .maximumSize(MAX_CALLERS)
             .expireAfterWrite(Duration.ofSeconds(30))
             .build();
 
-    Callers(Tallyhouse house) {
+    /** @param onCall is told the tenant's name within each call that has signed in */
+    Callers(Tallyhouse house, Consumer<String> onCall) {
+        this.onCall = onCall;
         this.house = house;
     }
 
@@ -48,7 +52,7 @@ final class Callers implements CallHeaderAuthenticator {
                 .filter(given -> given.length() <= MAX_HEADER_CHARS)
                 .orElseThrow(() -> Statuses.of(Failure.UNAUTHENTICATED.because(
                         "sign in with a client id as the user and its secret as the password")));
-        Statuses.translating(() -> tenant(bearer));
+        onCall.accept(Statuses.translating(() -> tenant(bearer)).name());
         return new AuthResult() {
             @Override
             public String getPeerIdentity() {

@@ -1,8 +1,13 @@
 package io.tallyhouse.query.flight;
 
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.Scheduling;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -24,17 +29,28 @@ public final class FlightPort implements AutoCloseable {
     private static final long MEMORY_BYTES = 512 << 20;
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int CALLS_PER_CONNECTION = 64;
+    private static final int NETWORK_THREADS = 2;
     private static final long IDLE_MINUTES = 10;
 
     private final BufferAllocator memory = new RootAllocator(MEMORY_BYTES);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final EventLoopGroup network = new MultiThreadIoEventLoopGroup(
+            NETWORK_THREADS,
+            Scheduling.PATIENT.threads(new DefaultThreadFactory("flight", true)),
+            NioIoHandler.newFactory());
     private final FlightServer server;
 
-    public FlightPort(InetSocketAddress address, Tallyhouse house, Supplier<Optional<SslContext>> tls)
+    public FlightPort(
+            InetSocketAddress address, Tallyhouse house, Supplier<Optional<SslContext>> tls, int maxConnections)
             throws IOException {
-        Callers callers = new Callers(house);
+        FlightConnections connections = new FlightConnections(maxConnections);
+        Callers callers = new Callers(house, connections::usedBy);
         Consumer<NettyServerBuilder> limits = builder -> {
-            builder.maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
+            builder.channelFactory(connections::newListener)
+                    .bossEventLoopGroup(network)
+                    .workerEventLoopGroup(network)
+                    .intercept(connections)
+                    .maxConcurrentCallsPerConnection(CALLS_PER_CONNECTION)
                     .maxConnectionIdle(IDLE_MINUTES, TimeUnit.MINUTES);
             tls.get()
                     .ifPresent(_ -> builder.sslContext(
@@ -56,5 +72,6 @@ public final class FlightPort implements AutoCloseable {
     public void close() {
         server.shutdown();
         threads.shutdownNow();
+        var _ = network.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 }

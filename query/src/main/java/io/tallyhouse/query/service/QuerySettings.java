@@ -16,7 +16,10 @@ public final class QuerySettings {
             "query.result-seconds", 86_400, "How long after a query's end its statement, result and error are kept");
     public static final Setting<Long> MAX_RESULT_BYTES =
             Setting.bytes("query.max-result-bytes", 1L << 30, "The largest result, as Arrow");
-    public static final List<Setting<?>> ALL = List.of(SLOTS, MAX_RUN, LEASE, RESULT_LIFETIME, MAX_RESULT_BYTES);
+    public static final Setting<Integer> FLIGHT_CONNECTIONS = Setting.count(
+            "flight.max-connections", 4096, "Open Flight SQL connections; one more closes one of whoever holds most");
+    public static final List<Setting<?>> ALL =
+            List.of(SLOTS, MAX_RUN, LEASE, RESULT_LIFETIME, MAX_RESULT_BYTES, FLIGHT_CONNECTIONS);
 
     private QuerySettings() {}
 }

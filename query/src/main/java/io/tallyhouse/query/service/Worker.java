@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import java.time.Duration;
 import java.util.Map;
@@ -143,6 +144,7 @@ final class Worker implements AutoCloseable {
         Run run = new Run(claimed, workshop);
         // A platform thread, because the engine copies whole files and results on it.
         Thread running = Thread.ofPlatform().name("query").daemon().unstarted(() -> {
+            Scheduling.PATIENT.applyToThisThread();
             try {
                 run.toEnd();
             } finally {

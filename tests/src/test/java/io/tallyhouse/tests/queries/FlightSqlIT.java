@@ -14,6 +14,8 @@ import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.tests.harness.TestAuthority;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -25,15 +27,19 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
+import org.apache.arrow.util.AutoCloseables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The stock JDBC driver against one node, over TLS. */
 class FlightSqlIT {
     @RegisterExtension
-    static final TestCluster CLUSTER =
-            new TestCluster(1).with("sql.threads", 1).withTls(TestAuthority.TRUSTED.issue("IP:127.0.0.1"));
+    static final TestCluster CLUSTER = new TestCluster(1)
+            .with("sql.threads", 1)
+            .with("flight.max-connections", 8)
+            .withTls(TestAuthority.TRUSTED.issue("IP:127.0.0.1"));
 
     private final Sql sql = Sql.newTenant(CLUSTER);
 
@@ -134,6 +140,34 @@ class FlightSqlIT {
     }
 
     /** So it is the run, and not the driver's earlier call for its columns. */
+    @Test
+    void floodsOfConnectionsPushOutOnlyTheirOwn() throws Exception {
+        URI url = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
+        TenantCredentials flooder = CLUSTER.newTenant();
+        List<AutoCloseable> flood = new ArrayList<>();
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement();
+                Socket oldest = new Socket(url.getHost(), url.getPort())) {
+            FutureTask<List<String>> answer =
+                    new FutureTask<>(() -> rows(statement.executeQuery("FROM " + Sql.slow(3)), "n"));
+            Thread.startVirtualThread(answer);
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> sql.queries().list().findAny().isPresent());
+
+            for (int each = 0; each < 16; each++) {
+                flood.add(new Socket(url.getHost(), url.getPort()));
+                flood.add(connect(flooder));
+            }
+
+            assertThat(answer.get()).containsExactly("1");
+            oldest.setSoTimeout(10_000);
+            oldest.getInputStream().transferTo(OutputStream.nullOutputStream());
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+        } finally {
+            AutoCloseables.close(flood);
+        }
+    }
+
     private static boolean isOld(QueryStatus query) {
         return System.currentTimeMillis() - query.submittedAtMs() > 2000;
     }
