@@ -1,6 +1,7 @@
 package io.tallyhouse.bench;
 
 import com.google.common.base.Preconditions;
+import io.tallyhouse.bench.load.Metrics;
 import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
@@ -13,6 +14,7 @@ import io.tallyhouse.bench.load.Writers;
 import io.tallyhouse.bench.noisy.Noise;
 import io.tallyhouse.bench.noisy.Offence;
 import io.tallyhouse.bench.noisy.Offenders;
+import io.tallyhouse.bench.noisy.Strain;
 import io.tallyhouse.bench.noisy.Window;
 import io.tallyhouse.model.Futures;
 import java.io.PrintWriter;
@@ -103,10 +105,9 @@ final class NoisyBench extends Benchmark {
                             Thread::startVirtualThread));
         }
         // Between the windows, since a scrape is work too.
-        List<CompletableFuture<Double>> cpuNanos = IntStream.rangeClosed(0, stages.size())
+        List<CompletableFuture<Metrics>> scrapes = IntStream.rangeClosed(0, stages.size())
                 .mapToObj(stage -> CompletableFuture.supplyAsync(
-                        () -> target.metrics().cpuNanos(),
-                        clock.at(startNanos(workload, stage) - SCRAPE_LEAD.toNanos())))
+                        target::metrics, clock.at(startNanos(workload, stage) - SCRAPE_LEAD.toNanos())))
                 .toList();
         WriterReport writers = run.measure(clock);
 
@@ -124,8 +125,10 @@ final class NoisyBench extends Benchmark {
                     times.of(during),
                     times.of(during.and(commit -> attacked.contains(
                             run.fleet().tables().get(commit.table()).shard()))),
-                    (Futures.await(cpuNanos.get(windows.size() + 1)) - Futures.await(cpuNanos.get(windows.size())))
-                            / (double) (startNanos(workload, 1) - startNanos(workload, 0)),
+                    Strain.between(
+                            Futures.await(scrapes.get(windows.size())),
+                            Futures.await(scrapes.get(windows.size() + 1)),
+                            windowSeconds() + GAP_SECONDS),
                     Futures.await(answers.get(windows.size()))));
         }
         boolean withinTarget = windows.stream().allMatch(window -> window.isAsGoodAs(windows.getFirst()));

@@ -132,7 +132,7 @@ public final class Target implements AutoCloseable {
         try (own;
                 house;
                 driver) {
-            if (own == null) {
+            if (own == null && !tenants.isEmpty()) {
                 Parallel.forEach(
                         "Deleting tenants",
                         tenants.size(),

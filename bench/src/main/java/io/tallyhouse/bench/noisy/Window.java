@@ -8,10 +8,10 @@ import java.util.Map;
  * The honest tenants' commits during one stretch of noise.
  *
  * @param sharing those of them on a shard whose table is attacked
- * @param nodeCores the CPU that all nodes used, in this window and the gap after it
+ * @param nodes in this window and the gap after it
  * @param offenders how often each kind of their requests got each answer
  */
-public record Window(String noise, Latency others, Latency sharing, double nodeCores, Map<String, Long> offenders) {
+public record Window(String noise, Latency others, Latency sharing, Strain nodes, Map<String, Long> offenders) {
     /** The target: none missed, and a p99 within 1.2 times its quiet value plus 1 ms. */
     public static boolean isUnharmed(Latency loud, Latency quiet) {
         return loud.misses() == 0 && loud.p99Ms() <= 1.2 * quiet.p99Ms() + 1;
@@ -29,7 +29,7 @@ public record Window(String noise, Latency others, Latency sharing, double nodeC
                 others.p99Ms(),
                 sharing.p99Ms(),
                 others.misses(),
-                nodeCores,
+                nodes.cores(),
                 isAsGoodAs(quiet) ? "within the target" : "OVER THE TARGET",
                 offenders);
     }
