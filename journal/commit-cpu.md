@@ -56,10 +56,32 @@ does best when little is allocated, but it paused 1.7% of the time here, which a
 Shenandoah is missing from some JDKs. ZGC stays. All three are a matter of `TALLYHOUSE_JAVA_OPTS`, so no other commit is
 needed to try them again.
 
-## What is left
+## After fewer crossings
 
-The profile is now flat, and over 40% of it is the kernel: wake-ups, socket calls and syncs. A commit crosses threads
-about ten times (HTTP, request, group, log, transport, and back on each replica), and at this rate each crossing usually
-wakes a sleeping core. The next gains should come from avoiding crossings, not from faster code: handling a commit that
-has its receipts on the HTTP thread, writing to peers from the group's own thread, and having followers apply in larger
-batches.
+The profile was then flat, and over 40% of it was the kernel, so the next step was to
+[cross between threads less often](commit-threads.md), and the one after to [wait less for a core](scheduling.md). With the
+first of those in, we compared collectors again, one run each on a quiet machine with Zipf's law:
+
+| | p50 | p99 | pauses on one node in 8 s | cores stolen |
+|---|---|---|---|---|
+| ZGC | 2.5 | 14.3 | at most 1 ms | 0.8 |
+| **ZGC, huge pages for compiled code and malloc** | 2.0 | 10.9 | at most 1 ms | 0.1 |
+| G1 aiming at 4 ms, huge pages for the heap too | 2.4 | 17.7 | 30, of 9 ms on average | 0.6 |
+| Shenandoah, generational, the same | 2.1 | 11.9 | at most 2 ms | 0.1 |
+
+Huge pages won in each of three comparisons, by 3 to 8% of CPU, but in two of them less was stolen too. They cost no
+memory that we could see, so they are on.
+
+## The layout of statistics
+
+Every commit rewrites its table's statistics, and the profile gave that about 7% of a node's CPU. The row holds a message
+for each column. Commit `0284a01` stores one list for each measure instead, which makes fewer objects.
+
+| parse, add one file and encode, in a loop | a message a column | a list a measure |
+|---|---|---|
+| 10 columns | 1.7 µs, 300 bytes | 1.3 µs, 280 bytes |
+| 100 columns | 17 µs, 3,000 bytes | 12 to 17 µs, 2,711 bytes |
+
+So the work itself is a small part of what the profile charged to it; the rest is fetching a row that was last touched
+three seconds ago. We went back to the plainer layout. Folding statistics in later, 64 files at a time, was not built: it
+would read each entry back, on some commit's clock.

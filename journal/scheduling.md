@@ -24,3 +24,22 @@ A node's main thread asks for 0.2 ms before it starts any other, and they inheri
 carriers of virtual threads. Threads with long tasks then ask for 5 ms: followers' runs, disk work, RocksDB's pools and
 compaction. The JVM's compiler and collector threads start earlier and keep the default. An older kernel ignores the
 request. The generator asks too, since its lateness counts against the cluster.
+
+## What it gave
+
+Single runs on a quiet machine, at 10,000 commits/s. The same commit also gave each follower its own timer and skipped most
+request keys' look-ups, so only the generator's lateness shows this change alone.
+
+| | generator late, p99 | p99, even load | p99, Zipf's law |
+|---|---|---|---|
+| before | 1.5 to 2.4 ms | 7.4 (with huge pages) | 10.9 with huge pages, 14.3 without |
+| after | 0.4 to 0.6 ms | 5.5 (without) | 5.5 with, 6.5 without |
+
+The Zipf figures also include the [fix for the busiest tables](commit-threads.md).
+
+## Wrong guesses
+
+- We expected the collector or the disk. The nodes' histograms cleared both: 0.1% of syncs took over 5 ms, and ZGC's pauses
+  stayed under 1 ms. Expiry and collection disturbed other tables just as much with the data on tmpfs.
+- We tried to judge tails on a shared machine by giving the benchmark the highest priority. Its threads still waited
+  behind others' slices, for the same reason as above, and its p99 said nothing about the product.
