@@ -7,15 +7,28 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class TortureIT {
     /** A slow machine makes this longer, and fails it only if ten more minutes do not get enough acknowledged. */
     @Test
     @Timeout(value = 30, unit = TimeUnit.MINUTES)
     void aMinuteOfFaultsBreaksNoPromise() {
-        List<String> lines = Run.of("torture --seconds 60 --seed 1 --scratch target/clusters --faults"
-                        + " kill,pause,partition,lost_replies,power_off_all,old_disk_beside_laggard")
-                .lines();
+        assertAllKept("--seconds 60 --seed 1 --faults"
+                + " kill,pause,partition,lost_replies,power_off_all,old_disk_beside_laggard");
+    }
+
+    @Test
+    @Timeout(value = 30, unit = TimeUnit.MINUTES)
+    @EnabledOnOs(OS.LINUX)
+    void norDoWrongClocksAndBadDisksUnderIngestAndSql() {
+        assertAllKept("--seconds 30 --seed 2 --with ingest,sql --faults clock_step,slow_disk,full_disk_all,add_shard");
+    }
+
+    private static void assertAllKept(String options) {
+        List<String> lines =
+                Run.of("torture --scratch target/clusters " + options).lines();
 
         assertThat(lines).filteredOn(line -> line.startsWith("kept")).hasSize(Promise.values().length);
     }
