@@ -36,7 +36,7 @@ and the query run in one transaction, so `now()` folds to the same value in both
 - DuckDB holds NaN to be the largest number and the two zeros equal; Iceberg's bounds leave NaN out and tell the zeros apart.
   Float comparisons are therefore one step wider, and `>` also asks for files with a NaN.
 - DuckDB writes no bounds for a row group with a NaN, and Iceberg's footer reader skips such a group. The file would get
-  the other groups' bounds, so we leave that column's out.
+  the other groups' bounds: without a guard, `x < 3` found none of its two rows. We leave that column's bounds out.
 - A filter names columns, and a rename between the pin and the listing could turn it onto another one. The listing now takes
   the id of the filter's schema, and the pin gives that schema.
 

@@ -11,6 +11,7 @@ import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.tests.harness.Events;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -174,6 +175,21 @@ class SqlRerunsIT extends SqlTest {
                 .parallel()
                 .mapToObj(id -> table.write(Events.rows(id)).getFirst())
                 .toList()));
+    }
+
+    @Test
+    void aResultThatIsRefusedHalfwayLeavesNoProcessWaiting() {
+        run("CREATE TABLE t PARTITIONED BY (part) AS SELECT range % 8 AS part, md5(range::TEXT) FROM range(400000)");
+        TestEngine.Query query = streaming.query(tenant, "FROM t");
+        query.sink = new OutputStream() {
+            @Override
+            public void write(int octet) {
+                die();
+            }
+        };
+        assertFails(UNAVAILABLE, "died", query::finish);
+
+        assertRows("SELECT count(*) FROM t", "400000");
     }
 
     private static void die() {

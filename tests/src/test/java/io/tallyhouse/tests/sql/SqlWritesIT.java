@@ -249,6 +249,9 @@ class SqlWritesIT extends SqlTest {
         assertRefused(INVALID, "syntax error", "DELETE FROM t WHER id = 1");
         assertRefused(INVALID, "expected nothing more", "TRUNCATE t x y");
         assertRefused(INVALID, "one statement", "DELETE FROM t; SELECT 1");
+        assertRefused(UNSUPPORTED, "name the columns", "DELETE FROM t WHERE COLUMNS(*) IS NULL");
+        assertRefused(UNSUPPORTED, "name the columns", "UPDATE t SET n = len(to_json(t))");
+        assertRefused(UNSUPPORTED, "cannot tell column", "CREATE TABLE u (a INTEGER, \"A\" INTEGER)");
         assertRefused(UNSUPPORTED, "RETURNING", "DELETE FROM t RETURNING *");
         assertRefused(UNSUPPORTED, "no keys, checks or defaults", "CREATE TABLE u (id INTEGER, PRIMARY KEY (id))");
         assertRefused(UNSUPPORTED, "no keys, checks or defaults", "CREATE TABLE u (id INTEGER DEFAULT 1)");

@@ -29,6 +29,7 @@ final class TestEngine implements AutoCloseable {
         Runnable afterSave = () -> {};
         Runnable beforeCommit = () -> {};
         Runnable afterSaveBeforeCommit = () -> {};
+        OutputStream sink;
         boolean readOnly;
         boolean describeOnly;
         volatile double progress;
@@ -96,7 +97,7 @@ final class TestEngine implements AutoCloseable {
 
         @Override
         public OutputStream results() {
-            return results;
+            return sink == null ? results : sink;
         }
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
@@ -33,6 +35,7 @@ public final class Sandbox {
     static final String SCRATCH = "scratch";
     static final String LIBRARY = "libduckdb.so";
 
+    private static final Duration READY_WITHIN = Duration.ofMinutes(2);
     private static final long HARMLESS_DISK_BYTES = 16 << 20;
 
     private final Process process;
@@ -149,8 +152,10 @@ public final class Sandbox {
 
     /** Fails unless the guards are up and the last statement has been undone. */
     void awaitReady() {
+        Reply tooSlow =
+                Reply.newBuilder().setError("its process does not answer").build();
+        await(ready.completeOnTimeout(tooSlow, READY_WITHIN.toSeconds(), TimeUnit.SECONDS));
         await(lockedDown);
-        await(ready);
     }
 
     void reset() {
@@ -201,11 +206,18 @@ public final class Sandbox {
         return Script.newBuilder().addAllSql(sql).build();
     }
 
-    private static void write(ByteString piece, OutputStream results) {
+    /** A query that is left halfway may be waiting for a batch, and could then never be undone. */
+    private void write(ByteString piece, OutputStream results) {
+        boolean isKept = false;
         try {
             piece.writeTo(results);
+            isKept = true;
         } catch (IOException problem) {
             throw new UncheckedIOException("cannot keep the result", problem);
+        } finally {
+            if (!isKept) {
+                kill(Failure.UNAVAILABLE.because("the result was not taken"));
+            }
         }
     }
 }

@@ -1,19 +1,23 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
 /** Writes the query that gives some data files' rows in the table's schema, without those that have been deleted. */
@@ -38,6 +42,16 @@ public final class ReadQuery {
         this.table = table;
         this.withPlaces = withPlaces;
         this.layouts = layouts;
+    }
+
+    /** DuckDB would silently take one such column for the other. */
+    public static void requireDistinctNames(Schema schema) {
+        Set<String> names = new HashSet<>(List.of(FILE, ROW));
+        for (String name : TypeUtil.indexNameById(schema.asStruct()).values()) {
+            if (!names.add(Sql.name(Ascii.toLowerCase(name)))) {
+                throw Failure.UNSUPPORTED.because("SQL cannot tell column %s from another; rename it".formatted(name));
+            }
+        }
     }
 
     /** The columns, and no rows. */

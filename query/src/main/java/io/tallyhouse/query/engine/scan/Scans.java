@@ -1,25 +1,20 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Ascii;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.TypeUtil;
 
 /**
  * Gives one statement its tables. Each starts as a stream of all its files, which is enough to plan with and always
@@ -64,13 +59,7 @@ public final class Scans implements AutoCloseable {
 
     /** @param withPlaces whether the view also has {@link ReadQuery#FILE} and {@link ReadQuery#ROW} */
     public Scan declare(String view, PinnedTable table, boolean withPlaces) {
-        Set<String> names = new HashSet<>(withPlaces ? List.of(ReadQuery.FILE, ReadQuery.ROW) : List.of());
-        for (String name : TypeUtil.indexNameById(table.schema().asStruct()).values()) {
-            if (!names.add(Sql.name(Ascii.toLowerCase(name)))) {
-                throw Failure.UNSUPPORTED.because(
-                        "SQL cannot tell column %s of %s from another; rename it".formatted(name, table.name()));
-            }
-        }
+        ReadQuery.requireDistinctNames(table.schema());
         Scan scan = new Scan(scans.size(), view, table, withPlaces);
         scans.add(scan);
         sandbox.declare(Stream.newBuilder()

@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.statement;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
@@ -42,6 +43,7 @@ final class CreateTable {
         }
         List<Types.NestedField> fields = columns;
         Schema schema = Changes.checked(() -> TypeUtil.assignIncreasingFreshIds(new Schema(fields)));
+        ReadQuery.requireDistinctNames(schema);
         NewTable wanted =
                 new NewTable(schema, Changes.checked(() -> TableClauses.spec(schema, partitioning)), properties);
         if (replaced.isPresent()) {

@@ -1,11 +1,15 @@
 package io.tallyhouse.query.engine.statement;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.scan.Scan;
 import io.tallyhouse.query.engine.scan.ScanTask;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.TableWriter;
@@ -59,6 +63,7 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
     /** @param writesRows false if every new row is NULL, so that it does not matter how often a row is matched */
     Plan apply(String with, String edits, boolean writesRows) {
         String bound = session.bind("%s SELECT * FROM (%s) WHERE edit IS NOT NULL".formatted(with, edits));
+        refuseWholeRows(Sql.json(session.sandbox().run(References.treeOf(edits))));
         session.load(bound);
         session.sandbox().run("CREATE TEMP TABLE %s AS %s".formatted(EDITS, bound));
         long places = count("count(DISTINCT (file_id, place)) FILTER (file_id IS NOT NULL)");
@@ -85,6 +90,24 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
                 touched.stream().map(task -> task.data().location()).toList();
         return new Plan.Write(
                 session.writer().rewrite(table, Optional.of(kept + (writesRows ? fresh : "")), removed, rows));
+    }
+
+    /** They would take in the two columns that say where a row is. */
+    private void refuseWholeRows(JsonNode tree) {
+        for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
+            String kind = node.path("class").asText();
+            JsonNode names = node.path("column_names");
+            String name = kind.equals("STAR")
+                    ? node.path("relation_name").asText()
+                    : names.size() == 1 ? names.get(0).asText() : "";
+            boolean isAlias = Ascii.equalsIgnoreCase(Sql.name(name), alias)
+                    && (kind.equals("STAR") || table.schema().asStruct().caseInsensitiveField(name) == null);
+            if (isAlias || (kind.equals("STAR") && node.path("columns").asBoolean())) {
+                throw Failure.UNSUPPORTED.because(
+                        "name the columns: an UPDATE, DELETE or MERGE cannot use COLUMNS, or %s as a whole row"
+                                .formatted(alias));
+            }
+        }
     }
 
     private List<ScanTask> touched() {
