@@ -1,19 +1,27 @@
 package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.model.Failure.CONFLICT;
+import static io.tallyhouse.model.Failure.EXPIRED;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
 import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.Checkpoint;
+import io.tallyhouse.query.engine.statement.Sources;
 import io.tallyhouse.tests.harness.Events;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
@@ -47,6 +55,26 @@ class SqlRerunsIT extends SqlTest {
                 .ignoreExceptionsInstanceOf(RequestException.class)
                 .until(() -> query.attempt().isQuery());
         assertThat(query.rows()).containsExactly("3|3");
+    }
+
+    @Test
+    void aRunningQueryExtendsItsPinsAndReleaseEndsThem() throws InvalidProtocolBufferException {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        TestEngine.Query query = engine.query(tenant, "SELECT max(sleep_ms(600000 * n)) FROM t");
+        Thread runner = Thread.startVirtualThread(() -> assertThatThrownBy(query::finish));
+        await().atMost(PATIENCE).until(() -> !query.checkpoint.isEmpty());
+        String pinId = Sources.pinIds(Checkpoint.parseFrom(query.checkpoint).getSourcesMap())
+                .getFirst();
+        // A renewal never shortens a lease, so this one only shows it.
+        Callable<Long> endMs = () -> tenant.rest()
+                .send("POST", tenant.prefix().to("pins", pinId, "renew"), Map.of("lease-seconds", 1), Resend.FREELY)
+                .required("expires-at-ms")
+                .asLong();
+
+        long inHalfADay = Instant.now().plus(Duration.ofHours(12)).toEpochMilli();
+        await().atMost(PATIENCE).until(endMs, ms -> ms > inHalfADay);
+        runner.interrupt();
+        await().atMost(PATIENCE).untilAsserted(() -> assertFails(EXPIRED, "the pin has ended", endMs::call));
     }
 
     @Test
