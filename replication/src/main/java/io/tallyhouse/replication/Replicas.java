@@ -41,7 +41,7 @@ public interface Replicas {
     /** Asks the leader to hand over to {@code node}, without failing any command. */
     CompletableFuture<Void> transferLeadership(int group, String node);
 
-    /** Empty if no leader answers. */
+    /** Empty if no leader that a majority confirms answers. */
     CompletableFuture<Optional<Status>> status(int group);
 
     /**

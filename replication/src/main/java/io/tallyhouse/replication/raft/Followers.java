@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class Followers {
     private static final long NEARLY_CAUGHT_UP_ENTRIES = 128;
     private static final Duration LATELY = Duration.ofMillis(500);
+    private static final Duration CONFIRMATION = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(2);
 
     private final GroupContext context;
@@ -65,16 +66,20 @@ final class Followers {
 
     /**
      * The members that have all that is committed now, by answers from now on: a node that answered a moment ago may
-     * be back with no disk, and an old disk that lacks one entry has not made up for its loss.
+     * be back with no disk, and an old disk that lacks one entry has not made up for its loss. Empty unless a majority
+     * confirms this leader, since a deposed one would report a membership that may have changed.
      */
     CompletableFuture<List<Member>> rollCall() {
         long startNanos = context.platform().nanoTime();
         long commitIndex = node.get().state().commitIndex();
         // A read makes MicroRaft write to every follower at once.
-        var _ = node.get().query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        CompletableFuture<Boolean> confirmed = node.get()
+                .query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .handle((_, problem) -> problem == null);
+        context.loop().schedule(() -> confirmed.complete(false), CONFIRMATION);
         CompletableFuture<List<Member>> result = new CompletableFuture<>();
         await(startNanos, follower -> answeredSince(follower, startNanos) && holds(follower, commitIndex), result);
-        return result;
+        return result.thenCombine(confirmed, (present, leads) -> leads ? present : List.of());
     }
 
     private void await(long startNanos, Predicate<RaftEndpoint> present, CompletableFuture<List<Member>> result) {

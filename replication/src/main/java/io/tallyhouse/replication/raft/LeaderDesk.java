@@ -133,7 +133,7 @@ final class LeaderDesk {
     }
 
     private Reply report(List<Member> caughtUp) {
-        return leads()
+        return leads() && !caughtUp.isEmpty()
                 ? Replies.result(standing.get().toBuilder()
                         .clearCaughtUp()
                         .addAllCaughtUp(caughtUp)
