@@ -44,6 +44,26 @@ and so is any three of the four. A move can be called off at any time. The price
 `MovesTest` scripts these cases. `FaultsUnderLoadTest#norDoesOneWhileGroupsMove` strikes each kind of fault during a move,
 calls a quarter of the moves off, and tells the nodes of each map one at a time, while twelve callers race on forty keys.
 
+It passed 20 seeds. We then planted eight bugs, one at a time:
+
+| planted bug | caught by `MovesTest` |
+|---|---|
+| a holder ignores the epoch | yes |
+| the new majority alone decides | yes |
+| the old majority alone decides | no; we added a test, which does |
+| a move ends without the pass, or without the bytes (two bugs) | yes |
+| rows of an earlier stay are kept | yes |
+| the newcomer gives no warning of purges | yes |
+| a disk that does not know its group is trusted | yes |
+
+Two runs with real processes used `bench commit`, which never resends. Each was run once, on one 32-core machine at a load
+average of 80 to 180 from other work, so their latencies mean little.
+
+| run | result |
+|---|---|
+| Three nodes behind HAProxy, 150 commits and uploads a second. Each was restarted, then one was replaced. | None of 19,426 commits missed. Three seconds had a p99 near 1 s, which we did not explain. |
+| Nine nodes in three zones, 200 commits a second, each looked up in the store. One zone was killed, given up after 20 s, and later started again. | 12 commits in the second of the kill had an unknown outcome, and no other of 19,911 missed. Settled 28 s after the kill, and 11 s after the return. The audit was clean. |
+
 ## What it costs
 
 Each wave of groups reads its sources' whole feeds, and the node that leaves scans all its rows, because keys are ordered

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.tests.harness.Load;
@@ -31,13 +32,19 @@ class MembershipIT {
     void everyFounderIsReplacedWhileEveryCommitIsKept() throws Exception {
         List<TestNode> founders = cluster.nodes();
         // The catalog addresses that the nodes will have; the writers must find the new S3 fronts by themselves.
+        int firstPort = founders.getFirst().url().getPort();
+        int portsPerNode = founders.get(1).url().getPort() - firstPort;
         List<URI> urls = IntStream.range(0, 6)
-                .mapToObj(node -> URI.create(
-                        "http://127.0.0.1:" + (founders.getFirst().url().getPort() + 3 * node)))
+                .mapToObj(node -> URI.create("http://127.0.0.1:" + (firstPort + portsPerNode * node)))
                 .toList();
         try (Tallyhouse client =
                         Tallyhouse.connect(urls, new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(5)));
                 Load load = new Load(cluster, client)) {
+            Query query = client.tenant(cluster.newTenant())
+                    .queries()
+                    .submit("SELECT max(hash(range)) FROM range(1000000000000000)");
+            TestNode drained = awaitQuery();
+            List<TestNode> others = cluster.otherThan(drained);
             TestNode fourth = cluster.addNode(Optional.empty());
             awaitSettled(status -> status.node(fourth.id())
                     .filter(node -> node.placementGroups() == 18)
@@ -45,8 +52,14 @@ class MembershipIT {
             cluster.admin().setShardCount(8);
             awaitSettled(status -> status.shards().size() == 8);
 
-            TestNode drained = founders.get(0);
             cluster.admin().drainNode(drained.id());
+            await().atMost(TestCluster.PATIENCE).during(Duration.ofSeconds(2)).until(() -> {
+                ClusterStatus.Node node =
+                        cluster.admin().cluster().node(drained.id()).orElseThrow();
+                return node.placementGroups() == 0 && node.state().equals("draining");
+            });
+            assertThat(query.status().hasEnded()).isFalse();
+            query.cancel();
             awaitSettled(
                     status -> status.node(drained.id()).orElseThrow().state().equals("drained"));
             assertThat(RawHttp.send("GET", drained.url().resolve("/health"), "", "")
@@ -59,14 +72,14 @@ class MembershipIT {
             await().atMost(TestCluster.PATIENCE).until(() -> !drained.isRunning());
             load.awaitCommits(10);
 
-            TestNode dead = founders.get(1);
+            TestNode dead = others.getFirst();
             dead.kill();
             cluster.addNode(Optional.of(dead));
             awaitSettled(
                     status -> status.node(dead.id()).isEmpty() && status.nodes().size() == 3);
             load.awaitCommits(10);
 
-            TestNode forgotten = founders.get(2);
+            TestNode forgotten = others.getLast();
             cluster.addNode(Optional.empty());
             forgotten.kill();
             awaitSettled(status -> status.nodes().size() == 4
@@ -82,6 +95,18 @@ class MembershipIT {
             load.stopAndVerify();
         }
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
+    }
+
+    /** Returns the node that runs it. */
+    private TestNode awaitQuery() {
+        return cluster.node(await().atMost(TestCluster.PATIENCE)
+                .until(
+                        () -> cluster.admin().cluster().nodes().stream()
+                                .filter(node -> node.queries() > 0)
+                                .findAny(),
+                        Optional::isPresent)
+                .orElseThrow()
+                .id());
     }
 
     private void awaitSettled(Predicate<ClusterStatus> wanted) {
