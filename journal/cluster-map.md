@@ -31,6 +31,9 @@ path, and its loss would stop everything.
   listening, so a leader that was itself paused does not find everyone dead. Ten minutes outlasts a reboot.
 - **Founding now waits for every configured node to say that it has no map.** Before, three new nodes whose ids sorted
   first would have founded a second cluster.
+- **A sole founder must name another member before the cluster grows.** With an empty disk it would otherwise ask nobody,
+  and found a second cluster. For the same kind of node, whose file names only members that have left, a heartbeat's sender
+  pushes its map to a receiver that is behind.
 - **Ids are never reused**, so a removed node that comes back learns that and stops.
 - **A node with an old map must not deny a new shard.** It answered 404 for a table whose shard number was above its count.
   It now asks the root group first, and new shards open only once they have a leader.

@@ -94,7 +94,9 @@ never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.
 - **90 s to count as fully redundant after one `kill -9`.** We ran the seed again, printing what the wait was for, and got
   94 s after a one-way cut. The last fault had nothing to do with it: the node was still fetching the objects of a disk that
   had been emptied three faults earlier. It fetched 32 at a time, each with a round trip and a sync, which at a load average
-  of 200 came to about 300 a second, of 36,000. Small objects now come up to 256 to a message and a sync. The first run's
+  of 200 came to about 300 a second, of 36,000. Small objects now come up to 256 to a message and a sync: in three alternating
+  runs of `StoreBenchmark`'s refill of 47,000, at a load average near 160, the rate went from 3,733, 4,485 and 4,182 a second
+  to 19,406, 14,969 and 15,980. The first run's
   logs are gone, so we infer that it had the same cause.
 - **No node had a copy of an object that one wanted.** The others drop a deleted object's bytes at once, and its tombstone
   reaches a node that missed it later. `RepairTest` now holds the tombstone back and shows the failed fetches. A refill

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.cluster.wire.ClusterCall;
+import io.tallyhouse.cluster.wire.Echo;
 import io.tallyhouse.cluster.wire.Heartbeat;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
@@ -14,8 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Calls between nodes. A heartbeat tells how its sender is, and its answer brings any newer map, so maps spread whether
- * or not the root group is up.
+ * Calls between nodes. A heartbeat tells how its sender is, and whichever node has the newer map gives it to the other, so maps spread whether or not the root group is up.
  */
 final class Gossip {
 
@@ -50,7 +50,7 @@ final class Gossip {
     /** Completes with whether the node answered, once any newer map of its has been adopted. */
     CompletableFuture<Boolean> beat(String node, Heartbeat heartbeat) {
         return call(node, ClusterCall.newBuilder().setHeartbeat(heartbeat), TIMEOUT)
-                .thenCompose(map -> map.isEmpty() ? completedFuture(map) : inBackground(() -> keeper.adopt(map)))
+                .thenCompose(echo -> compareMaps(node, StoredMaps.parse(Echo.parser(), echo)))
                 .handle((_, problem) -> problem == null);
     }
 
@@ -67,14 +67,30 @@ final class Gossip {
         Futures.await(call(node, ClusterCall.newBuilder().setVouch(true), VOUCH_TIMEOUT));
     }
 
+    /** A node that is far behind may know the address of no member, and so cannot ask. */
+    private CompletableFuture<ByteString> compareMaps(String node, Echo echo) {
+        Topology own = keeper.topology();
+        if (echo.getMapVersion() < own.version()) {
+            return call(
+                    node,
+                    ClusterCall.newBuilder().setMap(StoredMaps.toStored(own).toByteString()),
+                    TIMEOUT);
+        }
+        return echo.getMap().isEmpty()
+                ? completedFuture(ByteString.EMPTY)
+                : inBackground(() -> keeper.adopt(echo.getMap()));
+    }
+
     private ByteString hear(String node, Heartbeat heartbeat) {
         Topology own = keeper.topology();
         if (own.node(node).isPresent()) {
             liveness.hear(node, heartbeat);
         }
-        return own.version() > heartbeat.getMapVersion()
-                ? StoredMaps.toStored(own).toByteString()
-                : ByteString.EMPTY;
+        Echo.Builder echo = Echo.newBuilder().setMapVersion(own.version());
+        if (own.version() > heartbeat.getMapVersion()) {
+            echo.setMap(StoredMaps.toStored(own).toByteString());
+        }
+        return echo.build().toByteString();
     }
 
     private CompletableFuture<ByteString> call(String node, ClusterCall.Builder call, Duration timeout) {

@@ -155,6 +155,18 @@ class ClusterServiceTest {
     }
 
     @Test
+    void aNodeWithoutAMapGetsOneThoughAllThatItsConfigurationNamesAreGone() throws Exception {
+        start("n1", "n2", "n3");
+        stop("n3");
+        Files.delete(directory.resolve("n3/cluster/map"));
+        configured = List.of(configured.getLast(), Nodes.node("gone", 7000, Set.of(Role.values())));
+
+        start("n3");
+
+        assertThat(clusters.get("n3").map()).isEqualTo(clusters.get("n1").map());
+    }
+
+    @Test
     void anOperatorsMistakesAreRefused() throws Exception {
         start("n1", "n2", "n3");
         ClusterAdmin admin = clusters.get("n2").admin();

@@ -51,6 +51,7 @@ import io.tallyhouse.worker.Maintenance;
 import io.tallyhouse.worker.audit.Audit;
 import io.tallyhouse.worker.ingest.Ingest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
@@ -207,7 +208,7 @@ final class Node implements AutoCloseable {
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest),
                         new QueryRoutes(backend, queries, new Paging(config.secret())),
-                        new MembershipRoutes(cluster.admin(), Members::parse),
+                        new MembershipRoutes(cluster.admin(), this::newMember),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page)),
                 settings,
                 metrics));
@@ -227,6 +228,18 @@ final class Node implements AutoCloseable {
                         .node(config.self().id())
                         .filter(ClusterNode::isActive)
                         .isPresent();
+    }
+
+    /** The file is read again, so that a cluster of one can grow without a restart. */
+    private ClusterNode newMember(String id, Map<String, String> fields) {
+        if (config.members().size() == 1) {
+            try {
+                NodeConfig.read(config.file()).requireAnotherMember();
+            } catch (IOException unreadable) {
+                throw new UncheckedIOException(unreadable);
+            }
+        }
+        return Members.parse(id, fields);
     }
 
     /** Lets a load balancer turn away before the ports close, so that it sends no request that would be cut short. */

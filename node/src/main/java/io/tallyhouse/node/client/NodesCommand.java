@@ -85,10 +85,7 @@ public final class NodesCommand extends ClientCommand {
 
     private static String admit(Path file, Consumer<ClusterNode> admit) throws IOException {
         NodeConfig config = NodeConfig.read(file);
-        if (config.members().size() == 1) {
-            throw Failure.INVALID.because(
-                    file + " names no other member, so the node would found a cluster of its own");
-        }
+        config.requireAnotherMember();
         admit.accept(config.self());
         return config.self().id();
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.transport.PemTls;
@@ -90,6 +91,15 @@ public final class NodeConfig {
 
     public List<String> adminTokens() {
         return adminTokens;
+    }
+
+    /** For a node of a larger cluster: with an empty disk, one that knows of no other would found a second cluster. */
+    public void requireAnotherMember() {
+        if (members.size() == 1) {
+            throw Failure.INVALID.because(
+                    "the configuration of node %s must first name another member, in member.<id>.* lines"
+                            .formatted(self.id()));
+        }
     }
 
     public Path file() {

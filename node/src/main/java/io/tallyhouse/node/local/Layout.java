@@ -62,6 +62,12 @@ record Layout(Path directory) {
         Map<String, String> lines = new HashMap<>(ConfigFile.read(configFile(FIRST_NODE)));
         lines.putAll(placement(
                 id, nodes, firstPort(), config(FIRST_NODE).self().url().getScheme()));
+        if (nodes == 2) {
+            // See NodeConfig#requireAnotherMember.
+            Map<String, String> first = new HashMap<>(ConfigFile.read(configFile(FIRST_NODE)));
+            lines.forEach(first::putIfAbsent);
+            ConfigFile.write(configFile(FIRST_NODE), first);
+        }
         admit.accept(new NodeConfig(configFile(id), lines).self());
         ConfigFile.write(configFile(id), lines);
         return id;
