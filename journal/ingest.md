@@ -74,3 +74,8 @@ a schema change, or holds a key that has landed, is then simply made again from 
 One small run of `bench ingest`, on three nodes and a 32-core machine with a load average above 100 from other work: 50,000
 events/s over 100 tables gave p50 82 ms and p99 329 ms from post to visible, with none of 1,498 posts missed. That shows
 only that it works. Most of that p99 is probably the 250 ms between batches.
+
+At full size, 500,000 events/s over 1,000 tables on a quiet machine, we expected to find bottlenecks and found none that mattered: p99 was 263
+to 269 ms in three runs, on 12 to 18 of 32 cores. Beforehand, a profile at 60,000/s had put parsing and encoding at about 12 µs an event,
+three fifths of it in Parquet's writer. The one change was to skip dictionaries in small files; its effect
+was not measured alone. A 30 s run flatters the result, since a table is first compacted after 128 files. In a run of 170 s the machine's use rose to 25 cores for half a minute at about that point, and p99 was 269 ms.

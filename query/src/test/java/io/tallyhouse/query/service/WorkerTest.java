@@ -1,0 +1,149 @@
+package io.tallyhouse.query.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.Engine;
+import io.tallyhouse.query.engine.Outcome;
+import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.replication.MemoryGroups;
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.apache.iceberg.util.UUIDUtil;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The real ledger and worker, around an engine that fails when it is told to. */
+class WorkerTest {
+    private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
+    private static final Outcome ONE_ROW_CHANGED = new Outcome(false, 1, 0, 0);
+
+    private final MemoryGroups groups =
+            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
+    private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
+    private final QueryLedger ledger = new QueryLedger(groups);
+    private final List<ByteString> released = new CopyOnWriteArrayList<>();
+
+    @AutoClose
+    private final Queries queries = new Queries(ledger, store, groups.clock(), Settings.DEFAULTS);
+
+    @Test
+    void aWriteOfUnknownOutcomeIsTriedAgainFromItsCheckpointWhichIsThenReleased() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            if (attempt.checkpoint().equals(WRITE)) {
+                return ONE_ROW_CHANGED;
+            }
+            attempt.saveBeforeCommit(WRITE);
+            throw Failure.UNKNOWN.because("the reply was lost");
+        });
+
+        assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+        await().until(() -> released.equals(List.of(WRITE)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNAUTHENTICATED, UNKNOWN", "EXPIRED, UNKNOWN", "CONFLICT, CONFLICT"})
+    void aRefusalThatNeverReachedTheKeyLeavesAWriteUnknown(Failure refusal, String reported) {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            attempt.saveBeforeCommit(WRITE);
+            throw refusal.because("no");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void pagesThatOutliveTheirQueryAreSweptAndAnOldOpenQuerysAreNot() {
+        QueryId open = submit();
+        QueryId forgotten = QueryId.newBuilder()
+                .setTenant(1)
+                .setUuid(UUIDUtil.generateUuidV7().toString())
+                .build();
+        for (QueryId id : List.of(open, forgotten)) {
+            store.put("results/%s.1/run/0".formatted(id.getUuid()), new ByteArrayInputStream(new byte[1]));
+        }
+        ledger.beat(QueryCommand.Beat.newBuilder()
+                .setRoom(Room.FOR_ANYONE)
+                .setLeaseMs(Duration.ofDays(9).toMillis()));
+        groups.advance(Duration.ofDays(3));
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        await().untilAsserted(() -> assertThat(store.list("", "", 10))
+                .singleElement()
+                .matches(page -> page.key().contains(open.getUuid())));
+    }
+
+    private QueryId submit() {
+        QueryId id = QueryId.newBuilder()
+                .setTenant(1)
+                .setUuid(UUIDUtil.generateUuidV7().toString())
+                .build();
+        ledger.submit(QueryCommand.Submit.newBuilder()
+                .setId(id)
+                .setSubmitter(QuerySubmitters.of(new Client(
+                        new io.tallyhouse.catalog.home.Tenant(1, "acme", 1), Client.FIRST, TenantRole.WRITE, 1)))
+                .setKey(RequestKey.newBuilder().setKey("k"))
+                .setLifetimes(queries.lifetimes())
+                .setMaxOpen(1));
+        return id;
+    }
+
+    private Query ended(QueryId id) {
+        return await().until(() -> ledger.find(id).getQuery(), query -> !QueryStates.isOpen(query));
+    }
+
+    private void startWorker(Function<Attempt, Outcome> script) {
+        Engine engine = new Engine() {
+            @Override
+            public Outcome run(Tenant tenant, Statement statement, Attempt attempt) {
+                return script.apply(attempt);
+            }
+
+            @Override
+            public void release(Tenant tenant, ByteString checkpoint) {
+                released.add(checkpoint);
+            }
+
+            @Override
+            public void close() {}
+        };
+        Submitters anyone = new Submitters() {
+            @Override
+            public Tenant actingFor(Query query) {
+                return null;
+            }
+
+            @Override
+            public void confirm(Query query) {}
+        };
+        queries.startWorker("node", engine, anyone, () -> true, new SimpleMeterRegistry());
+    }
+}
