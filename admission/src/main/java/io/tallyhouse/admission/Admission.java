@@ -77,6 +77,10 @@ public final class Admission {
         Work work = kind.sized(requestBytes);
         Account account = accounts.of(tenant);
         long cost = work.cost(requestBytes);
+        if (work == Work.INGEST) {
+            // A post ends in a commit, and its tenant needs the same protection as one that sends its own.
+            account.checkAndSpend(Limit.COMMITS, 1, nanoTime.getAsLong());
+        }
         account.checkAndSpend(work.limit(), cost, nanoTime.getAsLong());
         long weight = work.weight(work == Work.STORE ? cost + requestBytes : cost);
         Pacer pacer = pacer(account, work);

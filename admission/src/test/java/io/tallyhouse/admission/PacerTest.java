@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PacerTest {
@@ -78,15 +79,16 @@ class PacerTest {
         assertThat(pacer.waiting()).isZero();
     }
 
-    @Test
-    void onlyOtherTenantsCommitsPaceATenantAndOnlyInThatKindOfWork() {
+    @ParameterizedTest
+    @EnumSource(names = {"COMMIT", "ENGINE_COMMIT", "INGEST"})
+    void onlyOtherTenantsCommitsPaceATenantAndOnlyInThatKindOfWork(Work othersWork) {
         TestNode node = TestNode.with(Map.of("admission.bulk-percent", "1", "limit.reads", "1000000000"));
         node.run(1, Work.COMMIT, 0, 1);
         list(node, 1);
         list(node, 1);
         assertThat(Admission.onBehalfOf(1, node.admission()::othersCommit)).isFalse();
 
-        node.run(2, Work.COMMIT, 0, 1);
+        node.run(2, othersWork, 0, 1);
         list(node, 1);
 
         assertThatThrownBy(() -> list(node, 1)).hasMessageContaining("its share of listings");

@@ -21,6 +21,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,6 +65,9 @@ final class NoisyBench extends Benchmark {
     @Option(names = "--scale", paramLabel = "X", description = "Shrinks or grows the offenders (default: 1).")
     double scale = 1;
 
+    @Option(names = "--property", paramLabel = "KEY=VALUE", description = "A property for every honest table.")
+    Map<String, String> properties = new LinkedHashMap<>();
+
     record NoisyReport(List<Window> windows, boolean withinTarget, WriterReport writers, Verdict check)
             implements Report {
         @Override
@@ -93,7 +97,7 @@ final class NoisyBench extends Benchmark {
     Report run(Target target, Workload workload) throws InterruptedException {
         List<List<Offence>> stages = stages();
         Offenders offenders = new Offenders(target, scale, windowSeconds(), stages);
-        TimedRun run = TimedRun.prepare(target, workload, Map.of(), new Writers.Style(false, false));
+        TimedRun run = TimedRun.prepare(target, workload, properties, new Writers.Style(false, false));
         RunClock clock = RunClock.startingSoon(workload);
         List<CompletableFuture<Map<String, Long>>> answers = new ArrayList<>();
         for (List<Offence> offences : stages) {

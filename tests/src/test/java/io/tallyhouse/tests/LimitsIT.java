@@ -75,6 +75,24 @@ class LimitsIT {
         assertThat(CLUSTER.admin().limits(tenant.name()).set()).isEqualTo(Map.of("bytes", 100_000L));
     }
 
+    @Test
+    void aTableThatAPostCreatesCountsAsDdl() throws IOException, InterruptedException {
+        TestNode node = CLUSTER.nodes().getFirst();
+        limit("ddl", 1, CLUSTER.nodes());
+        assertThat(createNamespace(node, tenant, 1 << 20).statusCode()).isEqualTo(200);
+        URI events = node.url()
+                .resolve("/v1/%s/namespaces/%s-%d/tables/fresh/events?create=true&partition-by=none"
+                        .formatted(tenant.name(), node.id(), 1 << 20));
+
+        HttpResponse<String> refusal = RawHttp.send("POST", events, tenant.token(), "{\"n\":1}");
+
+        assertThat(refusal.statusCode()).isEqualTo(429);
+        assertThat(refusal.body()).contains("'ddl'");
+        limit("ddl", 12_345, CLUSTER.nodes());
+        assertThat(RawHttp.send("POST", events, tenant.token(), "{\"n\":1}").statusCode())
+                .isEqualTo(200);
+    }
+
     private void limit(String name, long value, List<TestNode> nodes) {
         CLUSTER.admin().changeLimits(tenant.name(), Map.of(name, value));
         nodes.forEach(node -> awaitUsage(node, "/limits/" + name, value));

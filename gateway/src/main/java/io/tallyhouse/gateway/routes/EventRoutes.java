@@ -4,6 +4,8 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.google.common.net.MediaType;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Work;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
@@ -12,6 +14,7 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -71,16 +74,23 @@ public record EventRoutes(Backend backend, EventSink sink) implements RouteSet {
         return backend.onTable(request, table -> sink.append(table, post));
     }
 
+    /** It is DDL like any other, or posting would be a way round that limit. */
     private void create(Request request, DefinitionChange definition) {
+        Pass pass = backend.admission().admit(request.tenant().id(), Work.DDL, 0);
+        Futures.await(pass.turn());
+        Pass.Outcome outcome = Pass.Outcome.FAILED;
         try {
             backend.home()
                     .names()
                     .create(request.tenant(), Kind.TABLE, request.tableName(), _ -> definition, Optional.empty());
+            outcome = Pass.Outcome.DONE;
         } catch (RequestException refusal) {
             // Of several first posts one makes the table, and all append to it.
             if (refusal.failure() != Failure.ALREADY_EXISTS) {
                 throw refusal;
             }
+        } finally {
+            pass.finish(outcome, 0);
         }
     }
 

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.Scheduling;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,7 +54,9 @@ final class Encoders implements AutoCloseable {
 
     Encoders(int count) {
         threads = Executors.newFixedThreadPool(
-                count, Thread.ofPlatform().name("ingest-", 0).daemon().factory());
+                count,
+                Scheduling.PATIENT.threads(
+                        Thread.ofPlatform().name("ingest-", 0).daemon().factory()));
         tenantShares = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.ceilDiv(count, 2), true));
     }
 
