@@ -154,7 +154,7 @@ public final class RaftGroup {
         if (node.getStatus() == RaftNodeStatus.TERMINATED) {
             halt(
                     applier.passedOwnRemoval()
-                            ? new RemovedException()
+                            ? new RemovedException(context.self(), Models.members(node.getCommittedMembers()))
                             : new IllegalStateException("MicroRaft stopped on an error"));
             return;
         }

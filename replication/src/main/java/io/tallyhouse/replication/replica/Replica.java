@@ -220,9 +220,11 @@ public final class Replica {
         if (!which.equals(session)) {
             return;
         }
-        if (cause instanceof RemovedException) {
+        if (cause instanceof RemovedException removal) {
             LOG.info("Group {} removed this replica, which can rejoin as a new member", context.group());
-            StoredReplica.noteDeparture(context.log());
+            if (!removal.wasReplaced()) {
+                StoredReplica.noteDeparture(context.log());
+            }
             reopenAfter(() -> StoredReplica.reincarnate(context, true));
         } else if (DamagedException.caused(cause)) {
             LOG.error("Setting the damaged rows of group {} aside", context.group(), cause);

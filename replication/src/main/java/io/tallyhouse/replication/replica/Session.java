@@ -170,6 +170,10 @@ final class Session {
         Optional<Standing> leader = Stream.concat(Stream.of(own), answers.stream())
                 .filter(Standing::getLeads)
                 .max(Comparator.comparingInt(Standing::getTerm));
+        Optional<Members> withoutSelf = answers.stream()
+                .map(Standing::getCommitted)
+                .filter(members -> showsRemoval(own, members))
+                .findFirst();
         if (stored == null) {
             Founding.founders(own, replica.nodes(), answers)
                     .ifPresentOrElse(
@@ -177,8 +181,8 @@ final class Session {
                             () -> leader.or(() -> needsVote(own, answers))
                                     .ifPresent(
                                             source -> copyFrom(source.getSelf().getNode())));
-        } else if (answers.stream().anyMatch(answer -> showsRemoval(own, answer.getCommitted()))) {
-            replica.stopped(this, new RemovedException());
+        } else if (withoutSelf.isPresent()) {
+            replica.stopped(this, new RemovedException(own.getSelf(), withoutSelf.get()));
         } else if (vouched != null) {
             LOG.warn("An operator vouched for the disk of group {}", context.group());
             resume(stored, Recovery.vouched(own, answers));
