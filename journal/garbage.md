@@ -79,10 +79,19 @@ store's writer, and the rest in index look-ups and RocksDB's compaction, most of
 that more than doubled a node's CPU. The worst seconds were the first of each job, so short runs overstate the ratio.
 We expected a long run to come nearer the target, but 10 million snapshots still gave 1.78 times.
 
-That run also collected only 6,670 objects a second. It took 88 s, with a slow second 58 s after its start, so a turn probably failed and
-left its table until the lease ended. One table of a million files stopped at 175,000 in the same way. Neither kept its logs, and a third
-run, of one table with the paces raised, collected 16,378 a second with no failure. The cause is unproved; a refused turn is now tried
-three times. [Performance](../docs/performance.md) has the figures.
+That run also collected only 6,670 objects a second, and one table of a million files only 2,628. **The cause is not found.** We guessed
+that a failed turn had left its table until the lease ended, and a refused turn is now tried three times. But four more runs, on an
+overloaded machine with their logs kept, showed no failed turn. What they did show, one run each:
+
+| backlog | objects a second | limit |
+|---|---|---|
+| 199,500 in one table, all paces raised | 16,378 | not sampled |
+| 494,800 in 240 tables | 11,255 | dooming, with slow round trips |
+| 589,200 in 40 tables, dooming's pace raised | 17,053 | workers kept 32 tables each, so one idled while another had a backlog |
+| the same with 8 tables each, at twice the load average | 8,450 | all three worked evenly, then all nearly stopped together for 12 s |
+
+A stop of all three at once points at the store, perhaps a write stall of its index. That is the next place to look.
+[Performance](../docs/performance.md) has the figures.
 
 ## Polling
 

@@ -22,7 +22,9 @@ import java.util.stream.Stream;
 
 /** Runs collection, sweeps and compaction in the background. Workers share the work through the catalog alone. */
 public final class Maintenance implements AutoCloseable {
-    private static final int TABLES_COLLECTED_AT_ONCE = 32;
+    /** Enough to keep up its pace. More would only keep tables from workers that are idle. */
+    private static final int TABLES_COLLECTED_AT_ONCE = 8;
+
     private static final int TABLES_SWEPT_AT_ONCE = 16;
 
     /** A sweep lists a whole table, which can take minutes. */
