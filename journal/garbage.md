@@ -79,9 +79,9 @@ store's writer, and the rest in index look-ups and RocksDB's compaction, most of
 that more than doubled a node's CPU. The worst seconds were the first of each job, so short runs overstate the ratio.
 We expected a long run to come nearer the target, but 10 million snapshots still gave 1.78 times.
 
-That run also collected only 6,670 objects a second, and one table of a million files only 2,628. **The cause is not found.** We guessed
-that a failed turn had left its table until the lease ended, and a refused turn is now tried three times. But four more runs, on an
-overloaded machine with their logs kept, showed no failed turn. What they did show, one run each:
+That run also collected only 6,670 objects a second, and one table of a million files only 2,628. **The cause is unproved.** We guessed
+that a failed turn had left its table until the lease ended, and a refused turn is now tried three times. Four more runs on an
+overloaded machine kept their logs, and only the last had failed turns. One run each:
 
 | backlog | objects a second | limit |
 |---|---|---|
@@ -90,7 +90,8 @@ overloaded machine with their logs kept, showed no failed turn. What they did sh
 | 589,200 in 40 tables, dooming's pace raised | 17,053 | workers kept 32 tables each, so one idled while another had a backlog |
 | the same with 8 tables each, at twice the load average | 8,450 | all three worked evenly, then all nearly stopped together for 12 s |
 
-A stop of all three at once points at the store, perhaps a write stall of its index. That is the next place to look.
+In that stop, deletes failed because too few store nodes could serve them. Before the retry, each such failure cost a table its lease. Why
+the store stopped is the next thing to find; a write stall of its index is a guess.
 [Performance](../docs/performance.md) has the figures.
 
 ## Polling
