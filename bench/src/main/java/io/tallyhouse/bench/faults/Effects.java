@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  * @param slowFollower on the shards that the slow node followed
  * @param slowLeader on those that it led, which have no target
  * @param besideDeath on the shards that the dead node did not lead
+ * @param besideRebuild on the same shards, which it does not get back
  */
 public record Effects(
         Latency quiet,
@@ -23,6 +24,7 @@ public record Effects(
         long outageMs,
         Latency besideDeath,
         Latency rebuilding,
+        Latency besideRebuild,
         double rebuildSeconds) {
     private static final double SLOW_DISK_FACTOR = 1.5;
     private static final double REBUILD_FACTOR = 2;
@@ -30,13 +32,15 @@ public record Effects(
 
     public static Effects of(TimedRun run, Course course) {
         Predicate<Integer> ledWhenSlow = course.ledWhenSlow()::contains;
+        Predicate<Integer> neverLed = shard -> !course.ledAtDeath().contains(shard);
         return new Effects(
                 latency(run, course.quiet(), _ -> true),
                 latency(run, course.slow(), ledWhenSlow.negate()),
                 latency(run, course.slow(), ledWhenSlow),
                 course.outage().toMillis(),
-                latency(run, course.dead(), shard -> !course.ledAtDeath().contains(shard)),
+                latency(run, course.dead(), neverLed),
                 latency(run, course.rebuild(), _ -> true),
+                latency(run, course.rebuild(), neverLed),
                 (course.rebuild().toNanos() - course.rebuild().fromNanos()) / 1e9);
     }
 
@@ -48,6 +52,7 @@ public record Effects(
                 out, "death", "its tables committed again after " + outageMs + " ms" + verdict(outageMs <= OUTAGE_MS));
         WriterReport.line(out, "other tables", besideDeath + verdict(besideDeath.misses() == 0));
         WriterReport.line(out, "rebuilding", rebuilding + against(rebuilding, REBUILD_FACTOR));
+        WriterReport.line(out, "other tables", besideRebuild);
         WriterReport.line(out, "", String.format(Locale.ROOT, "whole after %.0f s", rebuildSeconds));
     }
 
