@@ -51,6 +51,7 @@ paths:
       summary: List namespaces
       parameters:
         - $ref: '#/components/parameters/parent'
+        - $ref: '#/components/parameters/name-prefix'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -124,6 +125,7 @@ paths:
       tags: [iceberg]
       summary: List tables
       parameters:
+        - $ref: '#/components/parameters/name-prefix'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -215,6 +217,7 @@ paths:
       tags: [iceberg]
       summary: List views
       parameters:
+        - $ref: '#/components/parameters/name-prefix'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -499,6 +502,7 @@ paths:
       summary: List the retained snapshots
       parameters:
         - $ref: '#/components/parameters/expected-uuid'
+        - {name: after, in: query, description: Start after the snapshot with this id, schema: {type: integer}}
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -595,6 +599,18 @@ paths:
       - $ref: '#/components/parameters/prefix'
       - $ref: '#/components/parameters/namespace'
       - $ref: '#/components/parameters/table'
+    get:
+      tags: [pins]
+      summary: List the table's pins, and the holds for Iceberg engines
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: A page
+          content: {application/json: {schema: {$ref: '#/components/schemas/ListedPins'}}}
+        default: {$ref: '#/components/responses/Error'}
     post:
       x-role: read
       tags: [pins]
@@ -679,6 +695,7 @@ paths:
       summary: List tenants
       security: [{operator: []}]
       parameters:
+        - $ref: '#/components/parameters/name-prefix'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1003,6 +1020,27 @@ paths:
           description: The usage
           content: {application/json: {schema: {$ref: '#/components/schemas/Usage'}}}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/usage:
+    get:
+      tags: [admin]
+      summary: List what each tenant has used, leaving out those that this node has not heard of
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/name-prefix'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: In name order. The fields are those of Usage, with no count of tables
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tenants]
+                properties:
+                  tenants: {type: array, items: {type: object, required: [name, used, refused, slowdown]}}
+                  next-page-token: {type: string}
+        default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/usage:
     parameters:
       - $ref: '#/components/parameters/prefix'
@@ -1274,6 +1312,24 @@ paths:
           description: It is ready
           content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         default: {$ref: '#/components/responses/Error'}
+  /:
+    get:
+      tags: [console]
+      summary: Open the console
+      security: []
+      responses:
+        '200': {description: Its page, content: {text/html: {}}}
+        default: {$ref: '#/components/responses/Error'}
+  /console/{file}:
+    parameters:
+      - {name: file, in: path, required: true, schema: {type: string}}
+    get:
+      tags: [console]
+      summary: Read one of the console's scripts, styles and images
+      security: []
+      responses:
+        '200': {description: The file}
+        default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     tenant:
@@ -1377,6 +1433,11 @@ components:
       name: parent
       in: query
       description: The namespace to list inside, its levels joined by %1F
+      schema: {type: string}
+    name-prefix:
+      name: name-prefix
+      in: query
+      description: Only the names that start with this, byte for byte
       schema: {type: string}
     pageToken:
       name: pageToken
@@ -1863,6 +1924,7 @@ components:
         limits: {$ref: '#/components/schemas/ByLimit'}
         used: {$ref: '#/components/schemas/ByLimit', description: Totals since this node started; connections and tables now}
         refused: {type: integer}
+        counted-since-ms: {type: integer, description: When the answering node started. Compare only totals that have the same}
         slowdown: {type: integer, description: What a maintenance backlog divides the limits on commits by}
     Cluster:
       type: object
@@ -1891,7 +1953,7 @@ components:
         placement-groups: {type: integer}
         queries: {type: integer}
         figures:
-          description: Sizes and backlogs, by the names of their metrics. Empty while the node is silent
+          description: Sizes and backlogs, by the names of their metrics, and counts of commits. Empty while the node is silent
           type: object
           additionalProperties: {type: number}
     NewNode:

@@ -40,6 +40,11 @@ public final class Accounts {
         return of(tenant).usage();
     }
 
+    /** Whether this node has heard of the tenant. Asking for any other's usage would open an account for it. */
+    public boolean has(int tenant) {
+        return byTenant.containsKey(tenant);
+    }
+
     /** Those that an operator has set. */
     public Map<Limit, Long> overrides(int tenant) {
         return of(tenant).overrides();

@@ -15,6 +15,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.routes.AuditLogRoutes;
 import io.tallyhouse.gateway.routes.CommitRoutes;
 import io.tallyhouse.gateway.routes.ConfigRoutes;
+import io.tallyhouse.gateway.routes.ConsoleRoutes;
 import io.tallyhouse.gateway.routes.CredentialRoutes;
 import io.tallyhouse.gateway.routes.FileListing;
 import io.tallyhouse.gateway.routes.HistoryRoutes;
@@ -24,8 +25,8 @@ import io.tallyhouse.gateway.routes.NameRoutes;
 import io.tallyhouse.gateway.routes.NamespaceRoutes;
 import io.tallyhouse.gateway.routes.NodeRoutes;
 import io.tallyhouse.gateway.routes.OauthRoutes;
-import io.tallyhouse.gateway.routes.OperatorPinRoutes;
 import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.gateway.routes.PinListRoutes;
 import io.tallyhouse.gateway.routes.PinRoutes;
 import io.tallyhouse.gateway.routes.TableRoutes;
 import io.tallyhouse.gateway.routes.TagRoutes;
@@ -73,17 +74,18 @@ public final class Gateway implements AutoCloseable {
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),
                 new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX)),
-                new OperatorPinRoutes(backend, paging),
+                new PinListRoutes(backend, paging),
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),
                 new OauthRoutes(tenants, guard.tokens(), backend.admission()),
-                new LimitRoutes(backend),
+                new LimitRoutes(backend, paging, backend.clock().millis()),
                 new ConfigRoutes(backend.home().requestKeyLifetime()),
                 new TenantRoutes(tenants, secrets, security.permits(), paging),
                 new KeyringRoutes(backend.home(), secrets, security.permits()),
                 new AuditLogRoutes(backend.home(), paging),
-                new NodeRoutes(node));
+                new NodeRoutes(node),
+                new ConsoleRoutes());
         Stream.concat(own.stream(), more.stream()).forEach(set -> set.addTo(routes));
         Dispatcher dispatcher = new Dispatcher(
                 routes,

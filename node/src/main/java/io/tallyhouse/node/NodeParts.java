@@ -1,20 +1,28 @@
 package io.tallyhouse.node;
 
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.tallyhouse.cluster.LocalParts;
+import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.StoreSettings;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** What the rest of a node tells the cluster. */
 record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics, NodeConfig config)
         implements LocalParts {
-    /** Of a metric with several tags, the worst is given. */
+    /** Of a metric with several tags, the worst is given, and also each chore's. */
     private static final List<String> FIGURES = List.of(
             "replication.groups.waiting",
             "replication.rows.bytes",
@@ -28,6 +36,9 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
             "store.scrub.age.seconds",
             "tallyhouse.backlog.tables",
             "tallyhouse.backlog.age");
+
+    private static final Set<String> COMMIT_ROUTES =
+            Set.of("POST " + Routes.TABLE + "/commits", "POST " + Routes.TABLE);
 
     @Override
     public boolean isFit() {
@@ -50,9 +61,16 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
     public Map<String, Double> figures() {
         Map<String, Double> figures = new HashMap<>();
         figures.put("disk.free.bytes", (double) freeBytes());
+        figures.put("uptime.ms", (double) ManagementFactory.getRuntimeMXBean().getUptime());
         metrics.forEachMeter(meter -> {
             if (meter instanceof Gauge gauge && FIGURES.contains(meter.getId().getName())) {
                 figures.merge(meter.getId().getName(), gauge.value(), Math::max);
+                String chore = meter.getId().getTag("chore");
+                if (chore != null) {
+                    figures.put(meter.getId().getName() + "." + chore, gauge.value());
+                }
+            } else if (meter instanceof Timer timer && timesCommits(timer.getId())) {
+                addCommits(timer.takeSnapshot(), figures);
             }
         });
         figures.values().removeIf(value -> value.isNaN());
@@ -62,6 +80,22 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
     @Override
     public void vouch() {
         store.vouch();
+    }
+
+    private static boolean timesCommits(Meter.Id timer) {
+        String route = timer.getTag("route");
+        return route != null && COMMIT_ROUTES.contains(route) && "200".equals(timer.getTag("status"));
+    }
+
+    /** Counts since the start, so that a reader can take the difference over any period and add up the nodes. */
+    private static void addCommits(HistogramSnapshot times, Map<String, Double> figures) {
+        figures.merge("commits", (double) times.count(), Double::sum);
+        for (CountAtBucket bucket : times.histogramCounts()) {
+            figures.merge(
+                    "commits.within.ms." + Math.round(bucket.bucket(TimeUnit.MILLISECONDS)),
+                    bucket.count(),
+                    Double::sum);
+        }
     }
 
     private long freeBytes() {

@@ -48,7 +48,9 @@ final class UpCommand implements Subcommand {
                 LocalCluster.startDetached(directory, nodes, port, settings).nodes()) {
             out.printf("%s  catalog %s  store %s  pid %d%n", node.id(), node.url(), node.s3Url(), node.pid());
         }
-        out.printf("The admin token is in %s%n", directory.resolve(ClusterFile.NAME));
+        out.printf(
+                "Each catalog address opens the console. The admin token is in %s%n",
+                directory.resolve(ClusterFile.NAME));
         return 0;
     }
 }

@@ -18,6 +18,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -101,8 +102,7 @@ public final class Tenants {
     }
 
     public Tenant named(String name) {
-        Registration found = registration(name);
-        return new Tenant(found.getTenant(), found.getName(), found.getHomeShard());
+        return tenant(registration(name));
     }
 
     /** Views count too. */
@@ -111,12 +111,19 @@ public final class Tenants {
     }
 
     public Page<Status> list(String after, int limit) {
+        return registrations(after, limit, Tenants::status);
+    }
+
+    public Page<Tenant> listWithIds(String after, int limit) {
+        return registrations(after, limit, Tenants::tenant);
+    }
+
+    private <T> Page<T> registrations(String after, int limit, Function<Registration, T> view) {
         HomeReply listed = shards.query(
                 HomeShards.REGISTRY,
                 HomeQuery.newBuilder()
                         .setRegistrations(Listing.newBuilder().setAfter(after).setLimit(limit)));
-        return HomeShards.page(
-                listed.getRegistrationsList().stream().map(Tenants::status).toList(), listed);
+        return HomeShards.page(listed.getRegistrationsList().stream().map(view).toList(), listed);
     }
 
     public Retention retention(String name) {
@@ -166,8 +173,7 @@ public final class Tenants {
                 registered.getHomeShard(),
                 HomeCommand.newBuilder().setTenant(registered.getTenant()).setInstallSecret(enrolment));
         finishing(() -> toRegistry(HomeCommand.newBuilder().setActivate(registered)));
-        Tenant tenant = new Tenant(registered.getTenant(), registered.getName(), registered.getHomeShard());
-        return holder(tenant, installed.getKeyring(), Client.FIRST, registered.getSecretSha256())
+        return holder(tenant(registered), installed.getKeyring(), Client.FIRST, registered.getSecretSha256())
                 .orElseThrow(
                         () -> Failure.CONFLICT.because("the secret that this request set has since been replaced"));
     }
@@ -191,6 +197,10 @@ public final class Tenants {
 
     private Registration toRegistry(HomeCommand.Builder command) {
         return shards.propose(HomeShards.REGISTRY, command).getRegistrations(0);
+    }
+
+    private static Tenant tenant(Registration registration) {
+        return new Tenant(registration.getTenant(), registration.getName(), registration.getHomeShard());
     }
 
     private static Status status(Registration registration) {

@@ -5,7 +5,6 @@ import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
 import io.tallyhouse.catalog.table.proto.HoldRequest;
-import io.tallyhouse.catalog.table.proto.ListedPin;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
@@ -58,17 +57,30 @@ record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration
         List<Listed> pins = new ArrayList<>();
         for (int shard = from.shard(); shard <= shards.shards().size() && pins.size() < limit; shard++) {
             boolean resumes = shard == from.shard();
-            TableQuery.Page.Builder page = TableQuery.Page.newBuilder()
-                    .setFrom(resumes ? fromNumber : 0)
-                    .setLimit(limit - pins.size());
             TableId start = resumes ? from : new TableId(from.tenant(), shard, 0);
-            for (ListedPin pin :
-                    shards.read(query(target(start)).setPinsOfTenant(page)).getListedPinsList()) {
-                TableId table = new TableId(from.tenant(), shard, pin.getSerial());
-                pins.add(new Listed(table, pin.getNumber(), pin.getName(), pin.getSnapshotId(), pin.getExpiresAtMs()));
-            }
+            pins.addAll(restOfShard(start, resumes ? fromNumber : 0, limit - pins.size()));
         }
         return pins;
+    }
+
+    @Override
+    public List<Listed> listOn(TableId table, long fromNumber, int limit) {
+        return restOfShard(table, fromNumber, limit).stream()
+                .takeWhile(pin -> pin.table().equals(table))
+                .toList();
+    }
+
+    private List<Listed> restOfShard(TableId from, long fromNumber, int limit) {
+        TableQuery.Page.Builder page =
+                TableQuery.Page.newBuilder().setFrom(fromNumber).setLimit(limit);
+        return shards.read(query(target(from)).setPinsOfTenant(page)).getListedPinsList().stream()
+                .map(pin -> new Listed(
+                        new TableId(from.tenant(), from.shard(), pin.getSerial()),
+                        pin.getNumber(),
+                        pin.getName(),
+                        pin.getSnapshotId(),
+                        pin.getExpiresAtMs()))
+                .toList();
     }
 
     @Override

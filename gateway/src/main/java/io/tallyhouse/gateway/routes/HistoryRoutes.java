@@ -44,7 +44,7 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
         String scope = Paging.scope(request, "snapshots");
         long afterId = paging.position(request, scope)
                 .map(bytes -> TablePosition.decode(bytes).within(table).snapshotId())
-                .orElse(0L);
+                .orElseGet(() -> request.queryNumber("after").orElse(0));
         long headId = tables().head(table).getSnapshotId();
         List<Snapshot> page = tables().snapshots(table, afterId, Paging.pageSize(request));
         Optional<String> next = page.isEmpty() || page.getLast().getId() >= headId

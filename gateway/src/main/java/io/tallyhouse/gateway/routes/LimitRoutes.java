@@ -18,11 +18,12 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Tenants' limits and usage. */
-public record LimitRoutes(Backend backend) implements RouteSet {
+public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) implements RouteSet {
     private static final String TENANT = TenantRoutes.TENANT;
 
     @Override
@@ -30,6 +31,7 @@ public record LimitRoutes(Backend backend) implements RouteSet {
         routes.operator(GET, TENANT + "/limits", this::read);
         routes.operator(POST, TENANT + "/limits", this::change);
         routes.operator(GET, TENANT + "/usage", request -> usage(named(request)));
+        routes.operator(GET, "/admin/v1/usage", this::usageOfAll);
         routes.tenant(GET, Routes.PREFIX + "/usage", request -> usage(request.tenant()));
     }
 
@@ -54,14 +56,30 @@ public record LimitRoutes(Backend backend) implements RouteSet {
     }
 
     private Response usage(Tenant tenant) {
+        ObjectNode reply = counters(tenant);
+        reply.withObjectProperty("used")
+                .put(Limit.TABLES.key(), backend.home().tenants().tableCount(tenant));
+        return Response.json(reply.set("limits", inForce(accounts().overrides(tenant.id()))));
+    }
+
+    /** One read of the registry for each page; the rest is in memory. */
+    private Response usageOfAll(Request request) {
+        Paging.Reply<Tenant> page =
+                paging.byPrefix(request, "usage", Tenant::name, backend.home().tenants()::listWithIds);
+        List<Tenant> heard = page.items().stream()
+                .filter(tenant -> accounts().has(tenant.id()))
+                .toList();
+        return new Paging.Reply<>(heard, page.nextToken())
+                .respond("tenants", tenant -> counters(tenant).put("name", tenant.name()));
+    }
+
+    private ObjectNode counters(Tenant tenant) {
         Usage usage = accounts().usage(tenant.id());
-        ObjectNode reply = Json.object();
-        reply.set("limits", inForce(accounts().overrides(tenant.id())));
-        reply.set(
-                "used",
-                json(usage.used())
-                        .put(Limit.TABLES.key(), backend.home().tenants().tableCount(tenant)));
-        return Response.json(reply.put("refused", usage.refused()).put("slowdown", usage.slowdown()));
+        return Json.object()
+                .<ObjectNode>set("used", json(usage.used()))
+                .put("refused", usage.refused())
+                .put("slowdown", usage.slowdown())
+                .put("counted-since-ms", startedAtMs);
     }
 
     private Response described(Map<Limit, Long> set) {

@@ -34,9 +34,10 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
     private Response list(Request request, Kind kind) {
         List<String> namespace = request.namespace();
         JsonNode levels = Json.tree(namespace);
-        return paging.byName(
+        return paging.byPrefix(
                         request,
                         Paging.scope(request, kind + "/" + request.path("namespace")),
+                        name -> name,
                         (after, limit) -> names.list(request.tenant(), kind, namespace, after, limit))
                 .respond("identifiers", name -> Json.object().put("name", name).set("namespace", levels));
     }

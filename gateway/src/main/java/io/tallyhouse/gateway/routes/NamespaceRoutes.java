@@ -33,9 +33,10 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
     private Response list(Request request) {
         String joined = request.query("parent").orElse("");
         List<String> parent = joined.isEmpty() ? List.of() : Request.levels(joined);
-        return paging.byName(
+        return paging.byPrefix(
                         request,
                         Paging.scope(request, "namespaces/" + joined),
+                        name -> name,
                         (after, limit) -> namespaces.list(request.tenant(), parent, after, limit))
                 .respond("namespaces", name -> ((ArrayNode) Json.tree(parent)).add(name));
     }

@@ -91,6 +91,17 @@ public final class Paging {
         return new Reply<>(all, Optional.empty());
     }
 
+    /** Like {@link #byName}, but keeps to the request's {@code name-prefix}. */
+    <T> Reply<T> byPrefix(
+            Request request, String scope, Function<T, String> nameOf, BiFunction<String, Integer, Page<T>> source) {
+        NamePrefix prefix = new NamePrefix(request.query("name-prefix").orElse(""));
+        return byName(
+                request,
+                scope + "\0" + prefix.text(),
+                (after, limit) ->
+                        prefix.within(source.apply(after.isEmpty() ? prefix.justBefore() : after, limit), nameOf));
+    }
+
     String token(String scope, byte[] position) {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(sign(scope, position), position));
     }

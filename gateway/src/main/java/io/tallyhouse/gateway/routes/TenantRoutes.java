@@ -34,7 +34,8 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
         routes.operator(
                 GET,
                 TENANTS,
-                request -> paging.byName(request, "tenants", tenants::list).respond("tenants", Json::tree));
+                request -> paging.byPrefix(request, "tenants", Tenants.Status::name, tenants::list)
+                        .respond("tenants", Json::tree));
         routes.operator(GET, TENANT, request -> Response.json(Json.tree(tenants.status(request.path("tenant")))));
         routes.operator(DELETE, TENANT, this::delete);
         routes.operator(POST, TENANT + "/suspend", request -> setSuspended(request, true));

@@ -13,6 +13,9 @@ public interface Pins {
     /** The pins and holds of this table's tenant, by shard, table and number, from this one on. */
     List<Listed> list(TableId from, long fromNumber, int limit);
 
+    /** The same for one table. */
+    List<Listed> listOn(TableId table, long fromNumber, int limit);
+
     /** Pins a retained or tagged snapshot, by default the head. A lease above the longest life of a pin is {@code INVALID}. */
     Pin pin(TableRef table, OptionalLong snapshotId, Duration lease);
 

@@ -117,11 +117,23 @@ class AccessIT {
                 .hasSameElementsAs(Sample.ALL.stream().map(Sample::route).toList());
         assertThat(Operation.ALL.stream().filter(Operation::isForAnyone).map(Operation::toString))
                 .as("a route that takes no token needs a test of its own here")
-                .containsExactlyInAnyOrder("POST /v1/oauth/tokens", "GET /health");
+                .containsExactlyInAnyOrder("POST /v1/oauth/tokens", "GET /health", "GET /", "GET /console/{file}");
         assertThat(Stream.of(Class.forName("io.tallyhouse.store.s3.Operation").getEnumConstants())
                         .map(Object::toString))
                 .containsExactlyInAnyOrderElementsOf(
                         Stream.of(S3Call.values()).map(S3Call::name).toList());
+    }
+
+    @Test
+    void theConsoleGivesAStrangerItsOwnFilesAndNothingElse() {
+        TestNode node = CLUSTER.nodes().getFirst();
+
+        assertThat(get(node, "/", "none").body()).contains("/console/main.js");
+        assertThat(get(node, "/console/main.js", "none").status()).isEqualTo(200);
+        assertThat(List.of("", "absent.js", "..%2Flogback.xml", "..%2Fconsole%2Fmain.js", "%2e%2e", "main.js%00"))
+                .allSatisfy(
+                        name -> assertThat(get(node, "/console/" + name, "none").status())
+                                .isEqualTo(404));
     }
 
     static List<Sample> samples() {

@@ -1,0 +1,81 @@
+import { queryOf } from "./dom.js";
+import { keepSession, session, signOut } from "./session.js";
+
+const ATTEMPTS = 4;
+const TIMEOUT_MS = 40_000;
+const LONGEST_PAUSE_SECONDS = 5;
+
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** A template tag that keeps each value within one segment of a path. */
+export function path(literals, ...values) {
+  return String.raw(literals, ...values.map(encodeURIComponent));
+}
+
+export const tenantPath = (rest) => path`/v1/${session().tenant}` + rest;
+export const get = (route, query) => call("GET", route, { query });
+
+/** Resends what was refused for now or has an unknown outcome. The request key makes that safe. */
+export async function call(method, route, { query = {}, body, token = session().token } = {}) {
+  const headers = { Authorization: `Bearer ${token}`, ...(method !== "GET" && { "Idempotency-Key": newKey() }) };
+  const request = { method, headers, body: JSON.stringify(body) };
+  let mayHaveApplied = false;
+  for (let attempt = 1; ; attempt++) {
+    const reply = await send(`${route}?${queryOf(query)}`, request);
+    if (reply.status >= 200 && reply.status < 300) {
+      return parse(reply.text);
+    }
+    if (reply.status === 401 && token === session()?.token) {
+      signOut();
+    }
+    mayHaveApplied ||= method !== "GET" && reply.status >= 500;
+    if ((reply.status !== 429 && reply.status < 500) || attempt === ATTEMPTS) {
+      throw refusal(reply, mayHaveApplied);
+    }
+    await pause(1000 * Math.min(reply.retryAfterSeconds ?? 1, LONGEST_PAUSE_SECONDS));
+  }
+}
+
+/** Signs in, or exchanges a token for a newer one. */
+export async function newToken(form) {
+  const reply = await send("/v1/oauth/tokens", { method: "POST", body: new URLSearchParams(form) });
+  if (reply.status !== 200) {
+    throw refusal(reply, false);
+  }
+  const { access_token: token, expires_in: seconds } = parse(reply.text);
+  return { token, renewAtMs: Date.now() + (seconds * 1000) / 2 };
+}
+
+export async function renewTokenIfDue() {
+  if (session()?.renewAtMs < Date.now()) {
+    const grant = "urn:ietf:params:oauth:grant-type:token-exchange";
+    const renewed = await newToken({ grant_type: grant, subject_token: session().token });
+    keepSession({ ...session(), ...renewed });
+  }
+}
+
+async function send(url, request) {
+  try {
+    const reply = await fetch(url, { ...request, cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
+    return { status: reply.status, text: await reply.text(), retryAfterSeconds: reply.headers.get("Retry-After") };
+  } catch {
+    return { status: 504, text: JSON.stringify({ error: { message: `${location.host} does not answer` } }) };
+  }
+}
+
+function refusal({ status, text }, mayHaveApplied) {
+  const body = text.startsWith("{") ? JSON.parse(text) : {};
+  const cause = body.error?.message ?? body.error_description ?? `the server answered ${status}`;
+  return new Error(mayHaveApplied ? `The change may or may not have been made: ${cause}` : cause);
+}
+
+/** A long that a double would round keeps its digits. */
+function parse(text) {
+  const exact = (_, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value;
+  return text ? JSON.parse(text, exact) : null;
+}
+
+function newKey() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}

@@ -1,0 +1,102 @@
+import { get } from "./api.js";
+import { CommitHistory } from "./commit-history.js";
+import { h } from "./dom.js";
+import { bytes, count, duration, rate } from "./format.js";
+import { live } from "./loading.js";
+import { plot } from "./plot.js";
+import { badge, card, column, figures, grid, heading, numeric } from "./widgets.js";
+
+const SILENT_AFTER_SECONDS = 3;
+const TROUBLES = {
+  "store.disk.full": "disk full",
+  "store.disk.failing": "disk failing",
+  "store.recovering": "store catching up",
+  "replication.groups.waiting": "replicas waiting",
+};
+const CHORES = {
+  Expiry: ["tidy"],
+  Collection: ["collect"],
+  "Orphan sweep": ["sweep"],
+  Compaction: ["compact", "compact_crowded"],
+};
+
+const commits = new CommitHistory();
+const answers = (node) => node.reachable && node["silent-seconds"] <= SILENT_AFTER_SECONDS;
+
+export function clusterPage(_, signal) {
+  const view = live(2000, signal, async () => {
+    const { nodes, root, shards, settled } = await get("/admin/v1/cluster");
+    commits.add(nodes, Date.now());
+    const share = (items, test) => `${items.filter(test).length} of ${items.length}`;
+    return [
+      figures({
+        "Nodes answering": share(nodes, answers),
+        "Healthy shards": share(shards, (shard) => shard.healthy),
+        "Greatest lag": count(Math.max(...shards.map(lag))),
+        Placement: settled ? "settled" : "changing",
+      }),
+      h(
+        "div.halves",
+        plot("Commit requests a second", commits.points, "rate", rate),
+        plot("Their p99, estimated at the nodes", commits.points, "p99Ms", duration),
+      ),
+      card("Nodes", nodeGrid(nodes, shards)),
+      h(
+        "div.with-side",
+        card("Shards", h("div.shards", [root, ...shards].map(shardTile))),
+        card("Backlogs", backlogGrid(nodes)),
+      ),
+    ];
+  });
+  return [heading("Cluster", `As ${location.host} sees it.`), view];
+}
+
+function nodeGrid(nodes, shards) {
+  const figure = (title, name, format) => numeric(title, (node) => format(node.figures[name]));
+  const columns = [
+    column("Node", (node) => h("strong", node.id)),
+    column("State", nodeState),
+    column("Address", (node) => [node.url, node.zone && badge(node.zone)]),
+    numeric("Leads", (node) => shards.filter((shard) => shard.leader === node.id).length),
+    numeric("Shards", (node) => shards.filter((shard) => shard.replicas.includes(node.id)).length),
+    figure("Objects", "store.objects", count),
+    figure("Uncopied", "store.copies.wanted", count),
+    figure("Stored", "store.object.bytes", bytes),
+    figure("Free", "disk.free.bytes", bytes),
+    numeric("Queries", (node) => node.queries),
+  ];
+  return grid(columns, nodes);
+}
+
+function nodeState(node) {
+  if (!answers(node)) {
+    return badge(`silent for ${duration(node["silent-seconds"] * 1000)}`, "bad");
+  }
+  const troubles = Object.entries(TROUBLES).filter(([figure]) => node.figures[figure] > 0);
+  return [badge(node.state, node.state === "active" ? "good" : "warn"), troubles.map(([, text]) => badge(text, "bad"))];
+}
+
+function lag(shard) {
+  return Math.max(0, ...Object.values(shard["lag-entries"]));
+}
+
+function shardTile(shard) {
+  const [state, tone] = shard.healthy ? ["healthy", "good"] : shard.leader ? ["degraded", "warn"] : ["down", "bad"];
+  const title = [
+    `${state}, on ${shard.replicas.join(", ")}`,
+    `${count(shard["commands-per-second"])} commands a second, lag ${count(lag(shard))}`,
+    ...(shard["moving-to"].length > 0 ? [`moving to ${shard["moving-to"].join(", ")}`] : []),
+  ].join("\n");
+  return h(`div.${tone}`, { title }, h("strong", shard.id || "root"), h("small", shard.healthy ? shard.leader : state));
+}
+
+function backlogGrid(nodes) {
+  const values = (figure, chores) =>
+    nodes.flatMap((node) => chores.map((chore) => node.figures[`tallyhouse.backlog.${figure}.${chore}`] ?? 0));
+  const columns = [
+    column("Work", ([name]) => name),
+    numeric("Tables", ([, chores]) => count(values("tables", chores).reduce((total, tables) => total + tables))),
+    numeric("Oldest", ([, chores]) => duration(1000 * Math.max(...values("age", chores)) || null)),
+  ];
+  return grid(columns, Object.entries(CHORES));
+}

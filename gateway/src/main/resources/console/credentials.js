@@ -1,0 +1,57 @@
+import { call, get, path, tenantPath } from "./api.js";
+import { ask, tell } from "./dialogs.js";
+import { h } from "./dom.js";
+import { time } from "./format.js";
+import { slot } from "./loading.js";
+import { badge, button, card, code, column, field, grid, heading, numeric } from "./widgets.js";
+
+export function credentialsPage() {
+  const list = slot();
+  const change = async (method, route, body) => {
+    const reply = await call(method, tenantPath(`/credentials${route}`), { body });
+    refresh();
+    if (reply) {
+      showSecret(reply);
+    }
+  };
+  const create = () => {
+    const name = h("input", { name: "credential", required: true, autocomplete: "off" });
+    const roles = ["read", "write", "admin"].map((role) => h("option", role));
+    const fields = [field("Name", name), field("Role", h("select", { name: "role" }, roles))];
+    ask("New credential", fields, "Create", (values) => change("POST", "", values));
+  };
+  const rotate = ({ credential }) => {
+    const minutes = h("input", { name: "minutes", type: "number", min: 0, value: 60, required: true });
+    ask(`Rotate ${credential}`, field("Minutes for which the old secret still works", minutes), "Rotate it", (values) =>
+      change("POST", path`/${credential}/rotate`, { "overlap-seconds": values.minutes * 60 }),
+    );
+  };
+  const revoke = ({ credential }) => {
+    const warning = h("p", "Its tokens, storage credentials and queries end within a minute. This cannot be undone.");
+    ask(`Revoke ${credential}?`, warning, "Revoke it", () => change("DELETE", path`/${credential}`));
+  };
+  const columns = [
+    column("Name", (each) => each.credential),
+    column("Role", (each) => badge(each.role)),
+    column("Client id", (each) => code(each["client-id"])),
+    column("Secret made", (each) => time(each["secret-made-at-ms"])),
+    column("Old secret ends", (each) => time(each["previous-secret-ends-at-ms"])),
+    numeric("", (each) => [button("Rotate", () => rotate(each)), button("Revoke", () => revoke(each), "danger")]),
+  ];
+  const refresh = () => list.load(async () => grid(columns, (await get(tenantPath("/credentials"))).credentials));
+  refresh();
+  return [
+    heading("Credentials", "A role covers the whole tenant.", button("New credential", create, "primary")),
+    card("All credentials", list),
+  ];
+}
+
+function showSecret(made) {
+  const copyable = (name) =>
+    h("input", { name, readonly: true, value: made[name], onfocus: ({ target }) => target.select() });
+  tell(`The secret of ${made.credential}`, [
+    h("p", "Copy it now. Only its hash is kept, so it cannot be shown again."),
+    field("Client id", copyable("client-id")),
+    field("Client secret", copyable("client-secret")),
+  ]);
+}

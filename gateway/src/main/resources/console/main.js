@@ -1,0 +1,67 @@
+import { renewTokenIfDue } from "./api.js";
+import { clusterPage } from "./cluster.js";
+import { credentialsPage } from "./credentials.js";
+import { address, h, show } from "./dom.js";
+import { openQueriesPage } from "./queries.js";
+import { session, signOut } from "./session.js";
+import { signInPage } from "./sign-in.js";
+import { sqlPage } from "./sql.js";
+import { tablePage } from "./table.js";
+import { tablesPage } from "./tables.js";
+import { tenantPage, tenantsPage } from "./tenants.js";
+import { usagePage } from "./usage.js";
+import { button } from "./widgets.js";
+
+// A page takes the parameters in its address, and a signal that says when it has been left.
+const TENANT_PAGES = new Map([
+  ["Tables", (at, signal) => (at.table ? tablePage : tablesPage)(at, signal)],
+  ["SQL", sqlPage],
+  ["Usage", usagePage],
+  ["Credentials", credentialsPage],
+]);
+const OPERATOR_PAGES = new Map([
+  ["Cluster", clusterPage],
+  ["Tenants", (at, signal) => (at.tenant ? tenantPage : tenantsPage)(at, signal)],
+  ["Queries", openQueriesPage],
+]);
+
+let visit = new AbortController();
+
+function render() {
+  visit.abort();
+  visit = new AbortController();
+  if (!session()) {
+    show(document.body, signInPage(render));
+    return;
+  }
+  const pages = session().tenant ? TENANT_PAGES : OPERATOR_PAGES;
+  const titles = [...pages.keys()];
+  const [name, query] = location.hash.slice(1).split("?");
+  const title = titles.find((each) => each.toLowerCase() === name) ?? titles[0];
+  const page = pages.get(title)(Object.fromEntries(new URLSearchParams(query)), visit.signal);
+  document.title = `${title} · Tallyhouse`;
+  show(document.body, h("div.shell", sidebar(titles, title), h("main.stack", page)));
+  document.querySelector("[autofocus]")?.focus();
+}
+
+function sidebar(titles, current) {
+  const entry = (title) =>
+    h("a", { href: address(title.toLowerCase()), "aria-current": title === current && "page" }, title);
+  const { tenant } = session();
+  return h(
+    "aside",
+    h("div.brand", h("img", { src: "/console/icon.svg", alt: "" }), "Tallyhouse"),
+    h("nav", titles.map(entry)),
+    h(
+      "div.who",
+      h("small", tenant ? "Tenant" : "Operator"),
+      h("strong", tenant ?? location.host),
+      button("Sign out", signOut),
+    ),
+  );
+}
+
+addEventListener("hashchange", render);
+// A failed renewal is tried again, and an expired token leads back to the sign-in page.
+setInterval(() => renewTokenIfDue().catch(console.warn), 10_000);
+render();

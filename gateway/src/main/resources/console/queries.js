@@ -1,0 +1,40 @@
+import { call, get, path } from "./api.js";
+import { ask } from "./dialogs.js";
+import { h } from "./dom.js";
+import { duration, time } from "./format.js";
+import { listing, slot } from "./loading.js";
+import { badge, button, card, column, grid, heading, link, numeric } from "./widgets.js";
+
+const TONES = { finished: "good", running: "warn", failed: "bad" };
+
+export const isOpen = (query) => query.state === "queued" || query.state === "running";
+export const stateBadge = (query) => badge(query.state, TONES[query.state]);
+export const elapsed = (query) =>
+  duration(Math.max(0, (query["ended-at-ms"] ?? Date.now()) - query["submitted-at-ms"]));
+
+export const queryColumns = [
+  column("State", stateBadge),
+  column("Statement", (query) => h("code.one-line", { title: query.sql }, query.sql ?? "(expired)")),
+  column("Submitted", (query) => time(query["submitted-at-ms"])),
+  numeric("Time", elapsed),
+];
+
+/** The operator's view. */
+export function openQueriesPage() {
+  const list = slot();
+  const cancel = (query) =>
+    ask("Cancel this query?", h("code.one-line", query.sql), "Cancel the query", async () => {
+      await call("DELETE", path`/admin/v1/tenants/${query.tenant}/queries/${query["query-id"]}`);
+      refresh();
+    });
+  const columns = [
+    column("Tenant", ({ tenant }) => link(tenant, "tenants", { tenant })),
+    ...queryColumns,
+    column("Worker", (query) => query.worker),
+    numeric("", (query) => button("Stop", () => cancel(query))),
+  ];
+  const render = (reply) => grid(columns, reply.queries, "Nothing is queued or running.");
+  const refresh = () => list.load(async () => listing((page) => get("/admin/v1/queries", page), render));
+  refresh();
+  return [heading("Queries", "Every tenant's SQL.", button("Refresh", refresh)), card("Queued and running", list)];
+}

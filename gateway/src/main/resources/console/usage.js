@@ -1,0 +1,63 @@
+import { get, tenantPath } from "./api.js";
+import { h } from "./dom.js";
+import { bytes, count, rate } from "./format.js";
+import { live } from "./loading.js";
+import { card, column, figures, grid, heading, numeric } from "./widgets.js";
+
+/** The limits on what a tenant has at once. All others are on what it spends in a second. */
+const LEVELS = new Set(["tables", "connections", "open-queries", "pins-per-shard"]);
+
+export const unitOf = (limit) => (LEVELS.has(limit) ? "" : "/s");
+export const amount = (limit, value) =>
+  (limit === "bytes" ? bytes : rate)(value) + (value === undefined ? "" : unitOf(limit));
+
+/** Each node counts from its own start, so behind a load balancer only two readings of one node give a rate. */
+export class Readings {
+  #latest = new Map();
+
+  /** Gives the rate of whichever total `totalIn` picks from a reading, or undefined after only one. */
+  add(usage) {
+    const before = this.#latest.get(usage["counted-since-ms"]);
+    const atMs = performance.now();
+    this.#latest.set(usage["counted-since-ms"], { usage, atMs });
+    return (totalIn) => before && ((totalIn(usage) - totalIn(before.usage)) * 1000) / (atMs - before.atMs);
+  }
+}
+
+export function usagePage(_, signal) {
+  return [
+    heading("Usage", "Over the whole cluster. Only the operator can change a limit."),
+    usageView(tenantPath("/usage"), signal),
+  ];
+}
+
+export function usageView(route, signal) {
+  const readings = new Readings();
+  return live(2000, signal, async () => {
+    const usage = await get(route);
+    const perSecond = readings.add(usage);
+    const now = (name) => (LEVELS.has(name) ? usage.used[name] : perSecond(({ used }) => used[name]));
+    const rows = Object.entries(usage.limits).map(([name, limit]) => ({ name, limit, now: now(name) }));
+    const meter = ({ name, limit, now }) =>
+      now !== undefined && h("meter", { max: limit, value: now, high: limit * 0.8, optimum: 0, "aria-label": name });
+    const columns = [
+      column("Limit", ({ name }) => name),
+      column("", meter),
+      numeric("Now", ({ name, now }) => amount(name, now)),
+      numeric("Allowed", ({ name, limit }) => amount(name, limit)),
+      numeric(
+        "Since this node started",
+        ({ name }) => !LEVELS.has(name) && (name === "bytes" ? bytes : count)(usage.used[name]),
+      ),
+    ];
+    return [
+      figures({
+        "Tables and views": count(usage.used.tables),
+        Connections: count(usage.used.connections),
+        "Refused requests": count(usage.refused),
+        "Slowed for a backlog": usage.slowdown > 1 ? `${usage.slowdown}×` : "no",
+      }),
+      card("Against limits", grid(columns, rows)),
+    ];
+  });
+}

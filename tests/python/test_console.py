@@ -1,0 +1,238 @@
+import os
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote
+
+import pytest
+import requests
+from selenium.common.exceptions import JavascriptException
+
+from browser import Browser
+from cluster import Cluster
+from tenants import NAMESPACE, SCHEMA, Tenant
+
+HOSTILE = "<img src=x onerror=alert(1)>\"'&amp;/?#%2F+ é"
+ENDLESS = "SELECT sum(hash(range)) FROM range(1000000000000)"
+
+
+@pytest.fixture(scope="module")
+def chromium(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Browser]:
+    started = Browser(tmp_path_factory.mktemp("chromium"))
+    yield started
+    started.driver.quit()
+
+
+@pytest.fixture
+def browser(chromium: Browser) -> Iterator[Browser]:
+    chromium.faults()
+    yield chromium
+    assert chromium.texts("main img[src=x]") == []
+    assert chromium.faults() == []
+
+
+@pytest.fixture
+def console(browser: Browser, tenant: Tenant) -> Browser:
+    browser.sign_in(tenant.url, "Tenant", client_id=tenant.client_id, client_secret=tenant.client_secret)
+    browser.sees(tenant.name, ".who")
+    return browser
+
+
+def run(console: Browser, sql: str) -> None:
+    console.type("textarea", sql)
+    console.press("Run")
+
+
+def as_operator(browser: Browser, cluster: Cluster) -> None:
+    browser.sign_in(cluster.nodes[0].url, "Operator", token=cluster.admin_token)
+
+
+def test_every_node_serves_it_under_a_policy_that_forbids_markup_from_strings(
+    browser: Browser, cluster: Cluster
+) -> None:
+    for node in cluster.nodes:
+        browser.sign_in(node.url, "Operator", token="wrong")
+        browser.sees("token", "[role=alert]")
+        assert browser.script("return sessionStorage.length") == 0
+    with pytest.raises(JavascriptException, match="TrustedHTML"):
+        browser.script("document.body.innerHTML = '<b>'")
+    assert browser.faults()
+
+
+def test_hostile_names_and_values_stay_text_on_every_tab(console: Browser, tenant: Tenant) -> None:
+    name = quote(HOSTILE, safe="")
+    table = f"namespaces/{name}/tables/{name}"
+    schema = {**SCHEMA, "fields": [{"id": 1, "name": HOSTILE, "type": "string", "required": False, "doc": HOSTILE}]}
+    tenant.call("POST", "namespaces", json={"namespace": [HOSTILE]})
+    tenant.call("POST", f"namespaces/{name}/tables", json={"name": HOSTILE, "schema": schema})
+    tenant.call("POST", f"{table}/events", json={HOSTILE: HOSTILE})
+    pin = tenant.call("POST", f"{table}/pins", json={})["pin-id"]
+    tenant.call("PUT", f"{table}/tags/{name}", json={})
+
+    console.driver.refresh()
+    console.press(HOSTILE, ".names")
+    console.sees_row(HOSTILE, "1")
+    console.press(HOSTILE, "table")
+    console.sees_row(HOSTILE, "string", "allowed", "", HOSTILE)
+    console.press("Snapshots")
+    assert console.sees_row("1")[2:4] == ["append", "1"]
+    console.press("1", "table")
+    console.sees(".parquet", "td")
+    console.press("Statistics")
+    console.sees("<img src=x", "td code")
+    console.press("Pins")
+    console.sees_row(pin, "pin", "1")
+    console.sees_row(HOSTILE, "1")
+    console.press("Query")
+    console.press("Run")
+    console.until(lambda: console.rows(".outcome") == [[HOSTILE]])
+    assert console.texts(".outcome th") == [HOSTILE + "string"]
+
+
+def test_tables_are_paged_and_searched_at_the_server(console: Browser, tenant: Tenant) -> None:
+    names = [f"t{number:03}" for number in range(120)]
+    with ThreadPoolExecutor(8) as pool:
+        route = f"namespaces/{NAMESPACE}/tables"
+        list(pool.map(lambda name: tenant.call("POST", route, json={"name": name, "schema": SCHEMA}), names))
+
+    def shows(expected: list[str]) -> None:
+        console.until(lambda: [row[0] for row in console.rows()] == expected)
+
+    console.press(NAMESPACE)
+    shows(names[:50])
+    console.type("[type=search]", "t11")
+    shows(names[110:])
+    requested = console.script("return performance.getEntriesByType('resource').map(entry => entry.name)")
+    assert all("pageSize=50" in url and "pageToken" not in url for url in requested if "/tables?" in url)
+    console.type("[type=search]", "t0")
+    shows(names[:50])
+    console.press("Next")
+    shows(names[50:100])
+    console.press("Previous")
+    shows(names[:50])
+
+
+def test_snapshots_are_paged_from_the_newest(console: Browser, tenant: Tenant) -> None:
+    table = tenant.create_table()
+    for _ in range(53):
+        table.commit("append", {})
+
+    console.press(NAMESPACE)
+    console.press(table.name)
+    console.press("Snapshots")
+    console.until(lambda: [row[0] for row in console.rows()] == [str(each) for each in range(53, 3, -1)])
+    console.press("Next")
+    console.until(lambda: [row[0] for row in console.rows()] == ["3", "2", "1"])
+
+
+def test_sql_gives_exact_values_and_errors_and_can_be_cancelled(console: Browser, tenant: Tenant) -> None:
+    console.press("SQL")
+    run(
+        console,
+        "SELECT 9007199254740993 + range AS big, NULL::INT AS absent, [9007199254740993] FROM range(60) ORDER BY 1",
+    )
+    console.sees_row("9007199254740993", "null", "[9007199254740993]")
+    console.press("Next", ".outcome")
+    console.sees_row("9007199254741043")
+
+    run(console, 'SELECT "<img src=x>"')
+    console.sees("<img src=x>", ".outcome [role=alert]")
+
+    run(console, ENDLESS)
+    console.sees("running", "[role=status]")
+    console.driver.refresh()
+    console.press("Cancel")
+    console.sees("cancelled", "[role=status]")
+    assert tenant.call("GET", "queries?open=true")["queries"] == []
+
+
+def test_a_credential_made_here_signs_in_until_it_is_revoked(console: Browser, tenant: Tenant) -> None:
+    def sign_in_status() -> int:
+        form = {"grant_type": "client_credentials", "client_id": client_id, "client_secret": secret}
+        return int(requests.post(f"{tenant.url}/v1/oauth/tokens", data=form, timeout=60).status_code)
+
+    console.press("Credentials")
+    console.press("New credential")
+    console.type("[name=credential]", "dashboards")
+    console.press("Create")
+    console.sees("The secret of dashboards", "dialog")
+    client_id, secret = console.script("return [...document.querySelectorAll('[readonly]')].map(e => e.value)")
+    console.press("Done")
+    console.sees_row("dashboards", "read", client_id)
+    assert sign_in_status() == 200
+    assert tenant.client_secret not in console.script("return JSON.stringify([sessionStorage, localStorage])")
+
+    console.press("Revoke")
+    console.press("Revoke it")
+    console.until(lambda: [row[0] for row in console.rows()] == ["default"])
+    assert sign_in_status() == 401
+
+
+def test_the_operator_sets_a_limit_and_sees_the_tenant_throttled(browser: Browser, tenant: Tenant) -> None:
+    def keep_reading() -> None:
+        headers = {"Authorization": f"Bearer {tenant.token}"}
+        requests.get(f"{tenant.url}/v1/{tenant.name}/namespaces", headers=headers, timeout=60)
+
+    def is_in_both_rankings() -> bool:
+        keep_reading()
+        return browser.texts(".live td:first-child").count(tenant.name) == 2
+
+    query = tenant.call("POST", "queries", json={"sql": ENDLESS})["query-id"]
+    as_operator(browser, tenant.cluster)
+    browser.press("Queries")
+    browser.sees_row(tenant.name)
+    browser.press("Stop")
+    browser.press("Cancel the query")
+    assert tenant.call("GET", f"queries/{query}?wait-ms=30000")["state"] == "cancelled"
+
+    browser.press("Tenants")
+    browser.type("[type=search]", tenant.name)
+    browser.press(tenant.name)
+    browser.press("Edit limits")
+    browser.type("[name=reads]", "2")
+    browser.press("Save")
+    browser.until(lambda: browser.sees_row("reads")[3] == "2/s")
+    browser.press("All tenants")
+    browser.until(is_in_both_rankings)
+
+
+def test_the_cluster_page_plots_commits_and_shows_a_silent_node(browser: Browser, tenant: Tenant) -> None:
+    def plots_commits() -> bool:
+        table.commit("append", {})
+        rate, p99 = browser.texts("figcaption strong")
+        return rate[0] in "123456789" and p99.endswith("s")
+
+    table = tenant.create_table()
+    as_operator(browser, tenant.cluster)
+    browser.sees("3 of 3", "dd")
+    assert {"Expiry", "Collection", "Compaction"} <= {row[0] for row in browser.rows()}
+    browser.until(plots_commits)
+
+    paused = tenant.cluster.nodes[2].pid
+    os.kill(paused, signal.SIGSTOP)
+    try:
+        browser.sees("silent for", ".badge")
+    finally:
+        os.kill(paused, signal.SIGCONT)
+    browser.sees("3 of 3", "dd")
+    browser.until(lambda: browser.texts(".shards > :not(.good)") == [])
+
+
+def test_p99_covers_all_nodes_and_ignores_one_that_restarted(browser: Browser, cluster: Cluster) -> None:
+    def node(name: str, uptime_ms: int, within_10_ms: int, within_25_ms: int) -> dict[str, object]:
+        counts = {"commits": within_25_ms, "commits.within.ms.10": within_10_ms, "commits.within.ms.25": within_25_ms}
+        return {"id": name, "figures": {"uptime.ms": uptime_ms, **counts}}
+
+    before = [node("a", 1000, 50, 50), node("b", 7000, 0, 0), node("c", 9000, 5, 900)]
+    after = [node("a", 3000, 550, 550), node("b", 8000, 470, 500), node("c", 100, 1, 1)]
+    browser.driver.get(cluster.nodes[0].url)
+    points = browser.script(
+        """return import("/console/commit-history.js").then(({ CommitHistory }) => {
+             const history = new CommitHistory();
+             [...arguments].forEach((nodes, atMs) => history.add(nodes, atMs));
+             return history.points;
+           })""",
+        before,
+        after,
+    )
+    assert points == [{"atMs": 1, "rate": 750, "p99Ms": 20}]
