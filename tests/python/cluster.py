@@ -24,7 +24,7 @@ class Cluster:
     def __init__(self, directory: Path, java_options: str | None) -> None:
         self.directory = directory
         self.environment = os.environ | ({"TALLYHOUSE_JAVA_OPTS": java_options} if java_options else {})
-        self.first_port = _free_ports()
+        self.first_port = free_ports()
         self.admin_token = ""
         self.nodes: list[Node] = []
 
@@ -42,7 +42,7 @@ class Cluster:
         subprocess.run([LAUNCHER, command, "--dir", self.directory, *options], env=self.environment, check=True)
 
 
-def _free_ports() -> int:
+def free_ports() -> int:
     """The first of a run of unused ports, below those that the kernel gives to outgoing connections."""
     candidates = range(20_000, 32_000, PORTS_PER_CLUSTER)
     for first in random.sample(candidates, len(candidates)):

@@ -1,12 +1,10 @@
 package io.tallyhouse.node;
 
-import ch.qos.logback.classic.LoggerContext;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.node.config.NodeConfig;
-import io.tallyhouse.node.config.NodeSettings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -42,9 +40,8 @@ final class NodeCommand implements Subcommand {
     @Override
     public Integer call() throws Exception {
         NodeConfig config = NodeConfig.read(configFile);
-        LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();
-        logging.getLogger("io.tallyhouse").setLevel(config.settings().get(NodeSettings.LOG_LEVEL));
-        Logger log = logging.getLogger(Node.class);
+        NodeLog.configure(config);
+        Logger log = LoggerFactory.getLogger(Node.class);
         Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> log.error("Thread {} died", thread, bug));
 
         loadRocksDb();

@@ -43,6 +43,8 @@ public final class NodeSettings {
                             .getPort()));
     public static final Setting<Level> LOG_LEVEL =
             new Setting<>("log.level", "info", "One of error, warn, info and debug.", NodeSettings::level);
+    public static final Setting<Boolean> LOG_JSON =
+            Setting.flag("log.json", false, "Whether each log entry is one line of JSON, in place of text.");
 
     public static final List<Setting<?>> ALL = List.of(
             ID,
@@ -56,7 +58,8 @@ public final class NodeSettings {
             LISTEN_HOST,
             FLIGHT_PORT,
             PLAINTEXT_BEYOND_LOOPBACK,
-            LOG_LEVEL);
+            LOG_LEVEL,
+            LOG_JSON);
 
     private NodeSettings() {}
 

@@ -36,7 +36,7 @@ class OperationsPageTest {
 
     @Test
     void theExampleConfigurationIsValidOnceItHasSecrets(@TempDir Path directory) throws IOException {
-        String example = Files.readString(PAGE).split("```properties\n")[1].split("```")[0];
+        String example = Files.readString(Path.of("..", "deploy", "node.properties"));
         Path file = directory.resolve("node.properties");
         assertThatThrownBy(() -> NodeConfig.read(Files.writeString(file, example)))
                 .hasMessageContaining("placeholder");

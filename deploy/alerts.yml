@@ -1,0 +1,87 @@
+# Prometheus rules for the job named tallyhouse. A runbook annotation is a page of docs/.
+groups:
+  - name: tallyhouse
+    rules:
+      - alert: TallyhouseNodeDown
+        expr: up{job="tallyhouse"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Another failure could stop its shards."
+          runbook: runbook.md#a-node-is-down
+
+      - alert: TallyhouseReplicasWaiting
+        expr: replication_groups_waiting{job="tallyhouse"} > 0 or store_recovering{job="tallyhouse"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that are not serving."
+          runbook: runbook.md#a-disk-is-lost-or-restored-from-a-copy
+
+      - alert: TallyhouseLeadersUnstable
+        expr: sum(rate(replication_elections_total{job="tallyhouse"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Shards keep changing their leaders.
+          runbook: runbook.md#the-network-is-split
+
+      - alert: TallyhouseDiskFull
+        expr: replication_disk_full{job="tallyhouse"} > 0 or store_disk_full{job="tallyhouse"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for new data."
+          runbook: runbook.md#a-disk-is-full
+
+      - alert: TallyhouseDiskFailing
+        expr: store_disk_failing{job="tallyhouse"} > 0 or increase(store_copies_damaged_total{job="tallyhouse"}[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed writes or damaged copies."
+          runbook: runbook.md#a-disk-is-damaged-or-slow
+
+      - alert: TallyhouseObjectUnreadable
+        expr: increase(store_copies_unreadable_total{job="tallyhouse"}[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks an object that no other node can serve."
+          runbook: runbook.md#a-disk-is-damaged-or-slow
+
+      - alert: TallyhouseRepairBehind
+        expr: max by (partner) (store_repair_backlog_age_seconds{job="tallyhouse"}) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.partner }} lacks objects that were written over ten minutes ago."
+          runbook: object-store.md#background-work
+
+      - alert: TallyhouseMaintenanceBehind
+        expr: max by (chore) (tallyhouse_backlog_age_seconds{job="tallyhouse"}) > 300
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tables have waited over five minutes for the chore {{ $labels.chore }}."
+          runbook: runbook.md#maintenance-is-behind
+
+      - alert: TallyhouseUnknownOutcomes
+        expr: >-
+          sum(rate(tallyhouse_http_requests_seconds_count{job="tallyhouse", status="500"}[5m]))
+          / sum(rate(tallyhouse_http_requests_seconds_count{job="tallyhouse"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of requests end with a 500.
+          runbook: runbook.md#two-of-three-are-gone
+
+      - alert: TallyhouseCommitsSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (
+          rate(tallyhouse_http_requests_seconds_bucket{job="tallyhouse", route=~"POST .*/commits", status="200"}[5m])
+          )) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of commits is over 100 ms.
+          runbook: runbook.md#a-disk-is-damaged-or-slow

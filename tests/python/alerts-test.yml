@@ -1,0 +1,45 @@
+# For `promtool test rules`: each fault raises its own alert, and a healthy node raises none.
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - name: healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhouse"}', values: 1x30}
+      - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 25 25 0x28}
+      - {series: 'replication_elections_total{job="tallyhouse"}', values: 0 25x29}
+      - {series: 'store_disk_full{job="tallyhouse"}', values: 0x30}
+      - {series: 'store_copies_damaged_total{job="tallyhouse"}', values: 0x30}
+      - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0 1x29}
+      - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 2x30}
+      - {series: 'tallyhouse_backlog_age_seconds{job="tallyhouse"}', values: 5x30}
+      - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="200"}', values: 0+1000x30}
+      - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="500"}', values: 0+1x30}
+      - series: &quick 'tallyhouse_http_requests_seconds_bucket{job="tallyhouse", route="POST /t/commits", status="200", le="0.1"}'
+        values: 0+995x30
+      - series: &slow 'tallyhouse_http_requests_seconds_bucket{job="tallyhouse", route="POST /t/commits", status="200", le="0.25"}'
+        values: 0+1000x30
+      - series: &all 'tallyhouse_http_requests_seconds_bucket{job="tallyhouse", route="POST /t/commits", status="200", le="+Inf"}'
+        values: 0+1000x30
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: every fault at once
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhouse"}', values: 0x30}
+      - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 1x30}
+      - {series: 'replication_elections_total{job="tallyhouse"}', values: 0+10x30}
+      - {series: 'store_disk_full{job="tallyhouse"}', values: 1x30}
+      - {series: 'store_copies_damaged_total{job="tallyhouse"}', values: 0 1x29}
+      - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0+1x30}
+      - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 0+60x30}
+      - {series: 'tallyhouse_backlog_age_seconds{job="tallyhouse"}', values: 0+60x30}
+      - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="200"}', values: 0+1000x30}
+      - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="500"}', values: 0+20x30}
+      - {series: *quick, values: 0+900x30}
+      - {series: *slow, values: 0+1000x30}
+      - {series: *all, values: 0+1000x30}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 20m
+        exp_samples: [{value: 10}]
