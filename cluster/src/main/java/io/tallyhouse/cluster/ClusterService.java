@@ -145,7 +145,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         }
         watch(_ ->
                 reconciler.follow(keeper.topology().groups(), keeper.topology().openShards()));
-        LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas());
+        LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest);
         repeat(ROUND, this::beat);
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));

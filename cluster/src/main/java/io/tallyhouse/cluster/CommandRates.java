@@ -31,17 +31,26 @@ final class CommandRates {
     }
 
     private final Map<Integer, LongAdder> counts = new ConcurrentHashMap<>();
+    private final Map<Integer, Double> latest = new ConcurrentHashMap<>();
     private final Map<Integer, Double> rates = new HashMap<>();
 
     StateMachine counting(int group, StateMachine machine) {
         return new Counted(machine, counts.computeIfAbsent(group, _ -> new LongAdder()));
     }
 
+    /** In the last round alone. */
+    double latest(int group) {
+        return latest.getOrDefault(group, 0.0);
+    }
+
     /** Call once a {@code round}, from one thread. Followers keep count too, so a new leader knows its load at once. */
     Map<Integer, Double> advance(Duration round, Set<Integer> wanted) {
         double kept = 1 - (double) round.toMillis() / MEMORY.toMillis();
-        counts.forEach((group, count) -> rates.put(
-                group, kept * rates.getOrDefault(group, 0.0) + (double) count.sumThenReset() / MEMORY.toSeconds()));
+        counts.forEach((group, count) -> {
+            double commands = (double) count.sumThenReset();
+            latest.put(group, commands * 1000 / round.toMillis());
+            rates.put(group, kept * rates.getOrDefault(group, 0.0) + commands / MEMORY.toSeconds());
+        });
         return Map.copyOf(Maps.filterKeys(rates, wanted::contains));
     }
 }

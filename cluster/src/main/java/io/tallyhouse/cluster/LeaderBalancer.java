@@ -4,9 +4,11 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.Replicas;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +19,23 @@ import org.slf4j.LoggerFactory;
 final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
 
+    /** A node that has just started runs cold code on empty caches, so each peer gives it load only this fast. */
+    private static final double ADDED_COMMANDS_PER_SECOND_SQUARED = 50;
+
+    /** Lets quiet groups move together. */
+    private static final Duration SLACK = Duration.ofSeconds(1);
+
+    private static final Duration LONGEST_REST = Duration.ofSeconds(10);
+
     private final String self;
     private final Groups groups;
     private final Replicas replicas;
+    private final IntToDoubleFunction commandsPerSecond;
     private Set<Integer> readyLastRound = Set.of();
+    private long restUntilNanos = System.nanoTime();
 
-    LeaderBalancer(String self, Groups groups, Replicas replicas) {
+    LeaderBalancer(String self, Groups groups, Replicas replicas, IntToDoubleFunction commandsPerSecond) {
+        this.commandsPerSecond = commandsPerSecond;
         this.self = self;
         this.groups = groups;
         this.replicas = replicas;
@@ -30,6 +43,7 @@ final class LeaderBalancer {
 
     /** A group must be healthy in two rounds running, so that a node that keeps crashing is given nothing to lead. */
     void runRound(List<Assignment> assignments) {
+        long startNanos = System.nanoTime();
         Set<Integer> ready = new HashSet<>();
         for (int group : groups.ledHere()) {
             String preferred =
@@ -39,8 +53,9 @@ final class LeaderBalancer {
             try {
                 if (!preferred.equals(self) && isHealthy(group)) {
                     ready.add(group);
-                    if (readyLastRound.contains(group)) {
+                    if (readyLastRound.contains(group) && restUntilNanos - startNanos <= SLACK.toNanos()) {
                         Futures.await(replicas.transferLeadership(group, preferred));
+                        restAfter(group, startNanos);
                     }
                 }
             } catch (RequestException problem) {
@@ -48,6 +63,12 @@ final class LeaderBalancer {
             }
         }
         readyLastRound = ready;
+    }
+
+    private void restAfter(int group, long startNanos) {
+        long restNanos = (long) (commandsPerSecond.applyAsDouble(group) / ADDED_COMMANDS_PER_SECOND_SQUARED * 1e9);
+        restUntilNanos =
+                startNanos + Math.max(0, restUntilNanos - startNanos) + Math.min(restNanos, LONGEST_REST.toNanos());
     }
 
     private boolean isHealthy(int group) {
