@@ -78,8 +78,15 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void drain() {
         drainScheduled.set(false);
-        if (authenticatedChannel != null) {
-            outbox.drainTo(authenticatedChannel, this::beforeWriting);
+        Channel channel = authenticatedChannel;
+        if (channel == null) {
+            return;
+        }
+        if (thread.inEventLoop()) {
+            outbox.drainTo(channel, this::beforeWriting);
+        } else {
+            // This drain was queued before the move, and two threads must not share the outbox.
+            scheduleDrain();
         }
     }
 
