@@ -35,6 +35,14 @@ commands while the code is warm. Two followers together now cost about what the 
 Our first version started all runs on the 50 ms tick that the groups share. All three nodes of one machine share that
 clock too, so fifteen threads wanted a core at the same moment. Each group now has its own timer.
 
+## A queue that made every answer unknown
+
+A command had 2 s from its arrival, for the queue and its entry together. Once a group cannot keep up, the oldest command
+in the queue has always waited nearly 2 s, and that is the one an entry takes. So it was appended, reported as unknown
+on the next tick, and committed. The group worked at full speed and confirmed almost nothing, and resends kept the queue full.
+With 200 ms syncs and five commands offered for each that fits, a test got fewer than five confirmations in a minute.
+An entry now has 2 s of its own. A node that forwards a command still waits only 3 s in all.
+
 ## A shortcut, not a second implementation
 
 Request code is blocking code on virtual threads, and we did not want the commit written twice. The shortcut makes

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,6 +147,27 @@ class FailoverTest {
         assertThat(replies.getFirst()).isNotDone();
         assertThat(replies.getLast()).isDone();
         assertThat(ReplicationTest.failureOf(replies.getLast())).isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    /** Each command fills an entry, and several arrive during each, so the one that is taken has waited all it may. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aGroupThatCannotKeepUpStillConfirmsWhatItTakes(String via) {
+        cluster.running().forEach(node -> node.platform.syncDelay = Duration.ofMillis(200));
+        ByteString large = ByteString.copyFrom(new byte[256 << 10]);
+        AtomicBoolean refusing = new AtomicBoolean();
+        AtomicInteger confirmedSince = new AtomicInteger();
+
+        TestCluster.eventually().pollInterval(Duration.ofMillis(40)).until(() -> {
+            var _ = cluster.node(via).groups().propose(TestCluster.GROUP, large).whenComplete((_, problem) -> {
+                if (problem != null) {
+                    refusing.set(true);
+                } else if (refusing.get()) {
+                    confirmedSince.incrementAndGet();
+                }
+            });
+            return confirmedSince.get() >= 5;
+        });
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
@@ -50,6 +51,7 @@ final class FaultyPlatform implements Platform {
     final Gate syncs = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
     volatile boolean dropsTimers;
+    volatile Duration syncDelay = Duration.ZERO;
     private final Platform real;
 
     FaultyPlatform(Settings settings) {
@@ -76,7 +78,10 @@ final class FaultyPlatform implements Platform {
 
     @Override
     public Executor logWriter() {
-        return task -> real.logWriter().execute(syncs.guard(task));
+        return task -> real.logWriter().execute(syncs.guard(() -> {
+            Uninterruptibles.sleepUninterruptibly(syncDelay);
+            task.run();
+        }));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -88,6 +89,7 @@ final class TestNode {
     }
 
     void resume() {
+        platform.syncDelay = Duration.ZERO;
         platform.syncs.open();
         platform.applies.open();
         platform.loops.open();

@@ -28,6 +28,12 @@ final class Proposals {
     /** An idle group records the time this often, which bounds what a failover adds to a lease. */
     private static final long IDLE_ENTRY_MS = 10_000;
 
+    private record Sent(List<RequestQueue.Request> requests, long atNanos) {
+        boolean isAnswered() {
+            return requests.isEmpty() || requests.getLast().reply().isDone();
+        }
+    }
+
     private final GroupContext context;
     private final RaftNodeImpl node;
     private final RowStore rows;
@@ -41,7 +47,7 @@ final class Proposals {
     private final ApplyQueue applying;
     private final Runnable wake;
     /** Those that are in the log, oldest first. */
-    private final Deque<RequestQueue.Request> unanswered = new ArrayDeque<>();
+    private final Deque<Sent> unanswered = new ArrayDeque<>();
 
     private volatile boolean replicating;
 
@@ -99,30 +105,31 @@ final class Proposals {
         requests.forEach(request -> batch.addCommands(request.payload()));
         entrySizes.record(requests.size());
         forgetAnswered();
-        unanswered.addAll(requests);
         replicating = true;
         long sentNanos = requests.isEmpty()
                 ? context.platform().nanoTime()
                 : queuedTimes.finish(requests.getFirst().arrivalNanos());
+        unanswered.add(new Sent(requests, sentNanos));
         var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
                 .whenComplete((committed, _) -> replicated(requests, sentNanos, committed));
     }
 
+    /** An entry's time counts from its append. Behind a long queue, its commands have already used all of theirs. */
     void expire() {
         queue.refuseOverdue();
         forgetAnswered();
-        while (!unanswered.isEmpty() && queue.isOverdue(unanswered.getFirst())) {
-            queue.answer(unanswered.removeFirst(), unknown);
+        while (!unanswered.isEmpty() && queue.isOverdue(unanswered.getFirst().atNanos())) {
+            queue.answer(unanswered.removeFirst().requests(), unknown);
         }
     }
 
     void close() {
         queue.close();
-        queue.answer(List.copyOf(unanswered), unknown);
+        List.copyOf(unanswered).forEach(sent -> queue.answer(sent.requests(), unknown));
     }
 
     private void forgetAnswered() {
-        while (!unanswered.isEmpty() && unanswered.getFirst().reply().isDone()) {
+        while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
             unanswered.removeFirst();
         }
     }

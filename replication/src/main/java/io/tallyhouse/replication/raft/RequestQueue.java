@@ -79,7 +79,11 @@ final class RequestQueue {
     }
 
     boolean isOverdue(Request request) {
-        return context.platform().nanoTime() - request.arrivalNanos() > PATIENCE.toNanos();
+        return isOverdue(request.arrivalNanos());
+    }
+
+    boolean isOverdue(long sinceNanos) {
+        return context.platform().nanoTime() - sinceNanos > PATIENCE.toNanos();
     }
 
     void close() {
