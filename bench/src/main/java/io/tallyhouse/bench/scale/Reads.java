@@ -23,6 +23,9 @@ public record Reads(Fleet busy, Table listed) {
     /** It adds the table that it lists. */
     static final int TABLES = 1;
 
+    /** Short enough that the client takes it in one request. */
+    private static final Duration PIN_LEASE = Duration.ofSeconds(30);
+
     private static final int LISTED_FILES = 1000;
     private static final int COMMITS_PER_HEAD = 50;
     private static final int COMMITS_PER_PIN = 200;
@@ -76,7 +79,7 @@ public record Reads(Fleet busy, Table listed) {
     }
 
     private long pin() {
-        try (Pin _ = anyBusyTable().pin()) {
+        try (Pin _ = anyBusyTable().pin(PIN_LEASE)) {
             return System.nanoTime();
         }
     }

@@ -239,6 +239,7 @@ public final class LocalReplicas implements AutoCloseable {
     private void tidy() {
         boolean hasRoom = !disks.ownIsFull();
         try {
+            databases.tidy();
             for (Map.Entry<Integer, Replica> hosted : replicas.entrySet()) {
                 hosted.getValue().tidy(hasRoom && log.awaitsFlush(hosted.getKey()));
             }

@@ -9,6 +9,9 @@ public interface Databases extends AutoCloseable {
     /** Throws {@link io.tallyhouse.replication.platform.DamagedException} if the directory holds none. */
     Database open(Path directory);
 
+    /** Called about twice a second. */
+    default void tidy() {}
+
     @Override
     void close();
 }

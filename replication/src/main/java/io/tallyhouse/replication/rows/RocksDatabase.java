@@ -17,6 +17,7 @@ final class RocksDatabase implements Database {
     private final RocksDB database;
     private final ReadOptions readOptions;
     private final BatchRows rows;
+    private boolean closed;
 
     RocksDatabase(Path directory, Options options) {
         try {
@@ -98,8 +99,24 @@ final class RocksDatabase implements Database {
         }
     }
 
+    /** Flushes that no compaction has merged yet. From any thread, also after closing. */
+    synchronized int uncompactedFiles() {
+        try {
+            return closed ? 0 : Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
     @Override
     public void close() {
+        synchronized (this) {
+            closed = true;
+        }
         database.close();
         rows.close();
         readOptions.close();

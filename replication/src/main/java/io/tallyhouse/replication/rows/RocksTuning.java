@@ -30,7 +30,7 @@ public final class RocksTuning implements Databases {
     }
 
     private static final int FLUSH_THREADS = 2;
-    private static final int COMPACTION_THREADS = 3;
+    private static final int COMPACTION_THREADS = 2 * CompactionPace.AT_ONCE;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int DELETION_WINDOW_KEYS = 10_000;
     private static final int DELETIONS_TO_COMPACT = 5_000;
@@ -41,6 +41,7 @@ public final class RocksTuning implements Databases {
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final CompressionOptions fastCompression =
             new CompressionOptions().setLevel(1).setEnabled(true);
+    private final CompactionPace pace = new CompactionPace();
     private final Options options;
 
     public RocksTuning(Settings settings) {
@@ -62,6 +63,8 @@ public final class RocksTuning implements Databases {
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(fastCompression)
                 .setMaxBytesForLevelBase(128 << 20)
+                // Commits land all over the keys, so a level is rewritten whole. Nearer sizes rewrite less.
+                .setMaxBytesForLevelMultiplier(4)
                 .setTargetFileSizeBase(32 << 20)
                 .setMaxBackgroundJobs(4)
                 // A file synced all at once would hold up the shared log's syncs.
@@ -72,6 +75,7 @@ public final class RocksTuning implements Databases {
                 .setStatsPersistPeriodSec(0)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
+        pace.govern(options);
         // Queues are deleted from their head, and every scan of one would step over the tombstones.
         options.setTablePropertiesCollectorFactory(
                 List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
@@ -80,7 +84,7 @@ public final class RocksTuning implements Databases {
 
     @Override
     public Database create(Path directory) {
-        return new RocksDatabase(directory, options);
+        return pace.watch(new RocksDatabase(directory, options));
     }
 
     @Override
@@ -88,13 +92,19 @@ public final class RocksTuning implements Databases {
         if (!Files.exists(directory.resolve("CURRENT"))) {
             throw new DamagedException(directory + " holds no database");
         }
-        return new RocksDatabase(directory, options);
+        return pace.watch(new RocksDatabase(directory, options));
+    }
+
+    @Override
+    public void tidy() {
+        pace.adjust();
     }
 
     @Override
     public void close() {
         options.close();
         fastCompression.close();
+        pace.close();
         filter.close();
         writeBuffers.close();
         cache.close();
