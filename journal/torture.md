@@ -82,8 +82,11 @@ of the load; two tables' credentials expired within 0.3 s of each other, though 
 manifests and data with the load's own, and never renews them, which checks a promise that the first version did not.
 
 An independent check of that change agreed, but found that it also excused any writer whose credentials the store called
-expired, without looking at a clock. The client now renews and resends in that case, and the excuse holds only when the
-client's own clock agrees. Tokens last a day in these runs, so renewing one during a fault is not exercised.
+expired, without looking at a clock. The client now renews and resends in that case, and the excuse held only when the
+client's own clock agreed. A second check found that still too wide. The clock was compared with the expiry that the server
+had stated, so a server that vended dead credentials would have passed, and it covered writers that had just renewed. Now only
+an engine is excused, once a whole hold has passed since its load, on the record's clock. Iceberg's exception for a 401 had
+also counted as an outage, and no longer does. Tokens last a day in these runs, so renewing one during a fault is not exercised.
 
 At first every client roamed between the nodes. During a pause of 3.8 s only 3 commits were acknowledged, because every
 client soon picked the paused node and waited. A stale read would have had nothing to miss. Now each node has clients that
@@ -102,6 +105,26 @@ never leave it, and faults last 2 to 9 s. Seeds 1 to 3 ran before that change.
   reaches a node that missed it later. `RepairTest` now holds the tombstone back and shows the failed fetches. A refill
   that fails asks whether the object still exists before it complains.
 
+## Clocks and disks without root
+
+| option | |
+|---|---|
+| A small tmpfs, and `date -s` | They need root, and the second moves every process's clock. |
+| libfaketime | Not tried. It does clocks only. |
+| Hooks in the node | They would miss RocksDB, and put test code in the product. |
+| A preloaded library of our own (chosen) | About 120 lines of C, steered through a shared file. A full disk is a budget of growth that deletions refill, so a log's preallocated room still works. |
+
+## What the wider runs found
+
+Each was fixed in the system. The first two commands then passed unchanged, and `TortureIT` runs full disks and SQL.
+
+| command | found |
+|---|---|
+| `--seconds 60 --seed 22 --with ingest --faults clock_step` | A node with a stepped clock gave final refusals: 137 pinned reads and 41 resends failed. Two posts were also refused with a 400 and applied, because ingest passed on a refusal of its own file. |
+| `--seconds 100 --seed 24 --with ingest,revocation --faults add_shard,drain,replace` | At a load average of 200, a restore had no answer in six minutes. Each lost race staged its whole difference again, so appends always won. |
+| `--seconds 45 --seed 23 --with ingest --faults full_disk,full_disk_all` | A full disk halted every replica until a restart. Since the fix it logs one error that names the cause, which torture accepts. |
+| `--with sql` | The audit called every query's result leaked. |
+
 ## Power loss on separate machines
 
 Torture cannot lose unsynced writes, so we ran `bench commit --url ... --rate 300 --tables 200 --live-uploads` once for
@@ -112,5 +135,5 @@ commits were missed during the outages, most of them because their upload went t
 
 ## Not covered
 
-By torture itself: lost unsynced writes, clock steps, slow and full disks, position deletes, schema changes, multipart uploads, five nodes,
-damage to the sorted files of the store's index, and separate machines. Damage strikes only one node in a run.
+By torture itself: position deletes, multipart uploads, TLS, SQL's rewrites, five nodes for longer than a move, the loss of a
+founder for good, and damage to the sorted files of the store's index. Damage strikes only one node in a run.
