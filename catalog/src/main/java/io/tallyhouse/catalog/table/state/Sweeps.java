@@ -35,7 +35,10 @@ final class Sweeps {
     }
 
     static void allowWritesUntil(TableEdit table, long timeMs) {
-        table.row.setWritesUntilMs(Math.max(table.row.getWritesUntilMs(), timeMs));
+        long wallMs = table.now.wallTimeMs() + timeMs - table.now.logTimeMs();
+        table.row
+                .setWritesUntilMs(Math.max(table.row.getWritesUntilMs(), timeMs))
+                .setWritesUntilWallMs(Math.max(table.row.getWritesUntilWallMs(), wallMs));
         if (table.row.getSweepDueMs() == 0) {
             table.row.setSweepDueMs(table.now.logTimeMs() + table.policy.getOrphanGraceMs());
         }
@@ -63,7 +66,7 @@ final class Sweeps {
             return;
         }
         table.row.setSweptWallMs(Math.max(table.row.getSweptWallMs(), fence.getBeforeWallMs()));
-        if (fence.getBeforeWallMs() < table.row.getFenceWallMs() || table.row.getFenceTimeMs() < lastUploadMs(table)) {
+        if (fence.getBeforeWallMs() < table.row.getFenceWallMs() || !fencesEveryUpload(table)) {
             table.row.setSweepDueMs(table.now.logTimeMs() + table.policy.getOrphanGraceMs() / SWEEPS_PER_GRACE);
         }
         planLastSweep(table);
@@ -73,6 +76,12 @@ final class Sweeps {
         if (isDrained(table)) {
             table.row.setSweepDueMs(DueQueues.sooner(table.row.getSweepDueMs(), lastSweepMs(table)));
         }
+    }
+
+    /** By both clocks, since wall time stands still for as long as a clock has stepped back. */
+    private static boolean fencesEveryUpload(TableView table) {
+        return table.row.getFenceTimeMs() >= lastUploadMs(table)
+                && table.row.getFenceWallMs() >= table.row.getWritesUntilWallMs() + longestUploadMs(table);
     }
 
     /** The table is dropped, and every object that it knew has been deleted. */
@@ -93,6 +102,10 @@ final class Sweeps {
     }
 
     private static long lastUploadMs(TableView table) {
-        return table.row.getWritesUntilMs() + Math.min(MAX_UPLOAD_MS, table.policy.getOrphanGraceMs());
+        return table.row.getWritesUntilMs() + longestUploadMs(table);
+    }
+
+    private static long longestUploadMs(TableView table) {
+        return Math.min(MAX_UPLOAD_MS, table.policy.getOrphanGraceMs());
     }
 }
