@@ -39,9 +39,9 @@ machine rebooted before the first had rejoined, the rebooted replica waited for 
 | Trust a rebooted disk when another is known to be lost | Safe under the same assumption, but it ignores what the third replica knows. |
 | Count the empty node as heard, and still ask everyone | Chosen. |
 
-The rule now states its assumption: fewer disks than can commit have lost data. Of the voters that answered, at most that
+The rule now states its assumption: at most a minority of the disks have lost data. Of the voters that answered, at most that
 many can have forgotten anything, whether they are empty or only in doubt. Those and the silent ones together must be
-fewer than a quorum. The sequence at the top still loses nothing, because there A is silent.
+fewer than a majority. The sequence at the top still loses nothing, because there A is silent.
 
 The price is one case that used to stop and now goes on: an empty disk, a second one rolled back, and a third that missed
 their commits. That is a lost majority, and after a reboot nothing tells it from the case that must recover. Where there
@@ -58,9 +58,10 @@ Working this through showed two more faults in the first rule.
 
 - We first required a quorum of both the last committed membership and the newest one. A test replaced a dead node and
   then cut all power. No follower had recorded that the removal was committed, so all waited for the dead node for ever.
-  The older membership now needs only to show that it elected no later leader.
+  Every majority of the older membership now needs only one witness, which three of four can give.
 - For the same reason, promoting a replacement before removing the dead member was the wrong order: among four voters
-  recovery needs everyone. A silent member now goes first.
+  recovery needs everyone. We made a silent member go first, and [the simulation](simulation.md) later showed that to be
+  wrong too.
 - A leader called a follower caught up if it had answered in the last half second. Random faults under load wiped a
   node, saw a healthy group, and struck a second node; 4 of 6 seeds stalled. An operator's script would have done the
   same. Health now counts only answers that arrive after the question.

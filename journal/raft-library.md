@@ -35,7 +35,7 @@ here before changing its version.
 | Heartbeats are whole seconds; failover took 2.1 s | Its clock and timers run ten times faster, and five times faster again while the leader's connection is broken. |
 | A mismatch steps back one entry a round trip, and never below what the follower once had | The follower says where to resume, and we lower both indexes. |
 | A failed candidate stands again without a pre-vote | We send it back to a pre-vote; see [coming-back.md](coming-back.md). |
-| An even number of voters commits on half of them | Recovery counts with that quorum. |
+| An even number of voters commits on half of them | That [loses commits](simulation.md#what-it-found) during a change of members, so we add a voter that never answers. |
 | Every commit is followed by an empty append to each follower, and its reply | We drop it: followers serve no reads. That halves the messages of a lone command. |
 | An exception from the state machine becomes the reply, and is logged with the command | We halt the replica, and hand MicroRaft the error as a value. |
 | Check-quorum counts learners; a stale lease read was reproduced | No lease reads. Unconfirmed reads expire. |

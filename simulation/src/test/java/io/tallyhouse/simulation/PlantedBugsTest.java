@@ -37,10 +37,10 @@ class PlantedBugsTest {
                 "state.setRecovering(true)",
                 "state",
                 "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
-        FORGETS_A_REQUEST_KEY(
-                "catalog/table/state/Expiry",
-                "snapshot.getRequestKeysCount() > 0",
-                "false",
+        FORGETS_THE_NEWEST_REQUEST_KEY(
+                "catalog/table/state/RequestKeys",
+                "> table.row.getNewestKeyMs()",
+                ">= table.row.getNewestKeyMs()",
                 "a resend got another answer");
 
         private final String type;

@@ -111,7 +111,10 @@ public final class Workload {
         world.require(
                 stored.containsAll(needed),
                 () -> "a retained snapshot lost a file: %s of %s are left".formatted(stored, needed));
-        return needed.containsAll(stored);
+        List<String> garbage =
+                stored.stream().filter(path -> !needed.contains(path)).toList();
+        world.note("table " + table.ref.id().serial() + " still has the garbage " + garbage);
+        return garbage.isEmpty();
     }
 
     private void createOrDrop(TableLifecycle lifecycle) {

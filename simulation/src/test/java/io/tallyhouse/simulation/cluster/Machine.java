@@ -136,6 +136,7 @@ public final class Machine {
     }
 
     void setClockError(long errorMs) {
+        world.note("the clock of " + id + " is off by " + errorMs + " ms");
         clockErrorMs = errorMs;
     }
 
