@@ -85,7 +85,7 @@ to the UUIDv7 keys that the writers send, and 300 seeds rightly passed with it.
 
 ## The long run
 
-We began it six times, and fixed what each start found. The last ran seeds from 1 to 100,000 on commit `6f0ab09`, as eight
+We began it six times, stopping five to take in fixes. The last ran seeds from 1 to 100,000 on commit `6f0ab09`, as eight
 processes of one thread each, which was far faster than one of eight. Other work kept the machine's load average at 60 to
 360. A seed took about 70 ms of CPU. It ran to the end.
 
