@@ -1,0 +1,56 @@
+# What does grow with the catalog
+
+## The problem
+
+A commit reads and writes the same rows at any size, and a test counts them. Yet the first run at full size, on a quiet
+machine, was not flat (`268e044`, even load, 30 s each):
+
+| size | p50 | p99 | p99.9 |
+|---|---|---|---|
+| empty | 2.0 | 6.2 | 10.1 |
+| half | 2.5 | 10.2 | 17.2 |
+| full | 2.9 | 12.4 | 18.1 |
+
+We expected cold reads, since the rows had just been evicted from the page cache. A profile at 0.4 of full size said
+otherwise. Applying cost about what it did in the empty catalog. But RocksDB's compaction threads had gone from 1% of a
+node's CPU to 36%, and read 60 MB/s from a disk whose slowest sync was now 119 ms.
+
+Busy tables lie all over the key space, so each flush overlaps the whole of the next level, and merging it rewrites idle
+tables' rows too. That is the one cost that follows the catalog's size. An even load makes it worse: all 24 shards fill
+their write buffers together, and reach a compaction together.
+
+## Rewriting less
+
+One database with a full-size shard's 12,500 idle tables, then 750,000 commits to 1,250 busy ones among them. The values
+were synthetic, and compress less than real ones. One run each; 540 MB were flushed.
+
+| | MB rewritten | CPU a commit, µs | sorted runs to read |
+|---|---|---|---|
+| levels ten times apart | 2,991 | 35 | 3.4 |
+| **levels four times apart** | 2,353 | 23 | 4.0 |
+| universal, merging at 5 runs | 1,715 | 20 | 3.5 |
+| universal, at 7 | 1,629 | 19 | 4.1 |
+
+Universal compaction rewrites least, but it rewrites a whole shard in one job, needs that much spare disk, and clears
+tombstones later, which our queues depend on. Nearer levels gave most of the CPU gain for one line.
+
+## Rewriting slowly
+
+The average is small: 35 µs a commit is a third of a core. The harm is in the bursts, so compactions now share a pace of
+16 MB/s, which doubles for each unmerged flush past five in any shard. Only their reads are charged, so flushes and a
+clean stop never wait. RocksDB's own auto-tuning was not tried: it speeds up whenever a compaction is running, which in a
+burst is always.
+
+Slow compactions hold their threads for longer, and the store's index shares RocksDB's one pool. The catalog may take
+three of its six threads.
+
+We first chose 32 MB/s. At 0.4 of full size, on an overloaded machine, that took the compaction threads from 1.5 cores a
+node to 1.0, and p99 over the empty catalog's from 1.69 to 1.47 times: one noisy run each. Real rows cost more to recompress
+than our synthetic ones, about a core for 35 MB/s. Most of that work was also left over from seeding, which writes months of
+rows in minutes. The benchmark does not wait for it, so it is harsher than a catalog that grew slowly, but its 30 s are too
+short to show a steady state either way.
+
+## Not built
+
+Keeping recent rows in a database of their own, so that idle tables are never rewritten, would take the size out of it
+altogether. Every scan would have to merge two databases, and rows would have to move as tables go quiet.
