@@ -97,10 +97,10 @@ None lost a commit or gave a wrong answer.
 
 - **Seeds 13994 and 23412 left an orphan.** A clock had stepped back, so the fence stood still while log time ended the
   sweeps. They now end by both clocks, and both seeds pass; the long run was not repeated.
-- **Seed 85905 stalled, and is not fixed.** The first founder's disk was emptied while it founded a shard, and it founded
+- **Seed 85905 stalled.** The first founder's disk was emptied while it founded a shard, and it founded
   it again. Each of the other two took a different list of members, having answered the second founder before acting on
-  the first's word. One later lost disk then looked like two to one of them. A replica should take no list from a round in
-  which it has told the founder that it has no history.
+  the first's word. One later lost disk then looked like two to one of them. A replica now takes no list from a round in
+  which it has answered a node that may found the group. That seed and the first 1,200 pass.
 
 ## Not covered
 

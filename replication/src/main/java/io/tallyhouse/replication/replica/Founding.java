@@ -13,6 +13,11 @@ import java.util.Optional;
 final class Founding {
     private Founding() {}
 
+    static boolean mayFound(Standing own, List<String> nodes) {
+        return !own.getHasHistory()
+                && Collections.min(nodes).equals(own.getSelf().getNode());
+    }
+
     /**
      * Only the first node by name founds a group, so there is one list of founders, and only once every other node
      * has said that it never held the group. The rest take that list if it names their present incarnation.
@@ -30,8 +35,7 @@ final class Founding {
         }
         Map<String, Member> heard = new HashMap<>(Map.of(own.getSelf().getNode(), own.getSelf()));
         answers.forEach(answer -> heard.put(answer.getSelf().getNode(), answer.getSelf()));
-        if (!heard.keySet().containsAll(nodes)
-                || !Collections.min(nodes).equals(own.getSelf().getNode())) {
+        if (!heard.keySet().containsAll(nodes) || !mayFound(own, nodes)) {
             return Optional.empty();
         }
         return Optional.of(Members.newBuilder()

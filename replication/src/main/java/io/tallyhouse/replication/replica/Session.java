@@ -43,6 +43,11 @@ final class Session {
     private volatile @Nullable RaftGroup raft;
     private @Nullable CompletableFuture<Void> vouched;
     private boolean ended;
+    /**
+     * In this round of probes. A founder whose disk was emptied makes a new list on the word of that answer, so a list
+     * that the round brings may be its old one.
+     */
+    private boolean answeredFounder;
 
     Session(Replica replica, GroupContext context, @Nullable StoredReplica stored, Copier copier) {
         this.replica = replica;
@@ -94,6 +99,7 @@ final class Session {
     }
 
     Standing answer(String fromNode, Probe probe) {
+        answeredFounder |= probe.getMayFound();
         if (probe.getHoldFrom() > 0) {
             context.log().hold(fromNode, probe.getHoldFrom());
         }
@@ -150,8 +156,10 @@ final class Session {
             context.loop().schedule(this::round, RUNNING_ROUND);
             return;
         }
+        answeredFounder = false;
         Probe probe = Probe.newBuilder()
                 .setGroup(context.group())
+                .setMayFound(Founding.mayFound(own, replica.nodes()))
                 .setHoldFrom(copier.holdFrom())
                 .setFenceTerm(raft == null ? recovery.fenceTerm() : 0)
                 .build();
@@ -176,6 +184,7 @@ final class Session {
                 .findFirst();
         if (stored == null) {
             Founding.founders(own, replica.nodes(), answers)
+                    .filter(_ -> !answeredFounder)
                     .ifPresentOrElse(
                             replica::found,
                             () -> leader.or(() -> needsVote(own, answers))
