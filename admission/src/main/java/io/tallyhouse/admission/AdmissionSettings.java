@@ -16,7 +16,7 @@ public final class AdmissionSettings {
     static final Setting<Integer> BULK_PERCENT = Setting.count(
             "admission.bulk-percent",
             15,
-            "Share of a node's cores for each of DDL, listings and large commits while others commit; commits shrink it");
+            "Share of a node's cores for DDL, listings and large commits while others commit; commits shrink it");
     static final Setting<Integer> SHARD_SLOTS =
             Setting.count("admission.shard-slots", 128, "Commands that a node has under way to one shard");
     static final Setting<Integer> STORE_SLOTS =

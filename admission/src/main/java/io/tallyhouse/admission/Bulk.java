@@ -1,8 +1,8 @@
 package io.tallyhouse.admission;
 
 /**
- * The kinds of work that gain more from throughput than from promptness, and so are paced while others commit. Each
- * has its own share, so a flood of one kind holds up no other.
+ * The kinds of work that gain more from throughput than from promptness, and so are paced while others commit. Those
+ * that are in demand get equal parts, so a flood of one kind leaves the others theirs.
  */
 enum Bulk {
     DDL("DDL", 4_000),

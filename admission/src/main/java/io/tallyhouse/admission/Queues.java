@@ -119,7 +119,10 @@ final class Queues {
         commitsUnderWay += (commits.heldSlots() - commitsUnderWay) / TICKS_AVERAGED;
         otherSlots = Math.max(
                 Math.min(MIN_OTHER_SLOTS, idleOtherSlots), (int) Math.round(idleOtherSlots / (1 + commitsUnderWay)));
-        pacers.values().forEach(pacer -> pacer.tick(bulkCores / Math.min(MAX_BULK_DIVISOR, 1 + commitsUnderWay)));
+        long kindsWaiting =
+                pacers.values().stream().filter(pacer -> pacer.waiting() > 0).count();
+        double coresEach = bulkCores / Math.min(MAX_BULK_DIVISOR, 1 + commitsUnderWay) / Math.max(1, kindsWaiting);
+        pacers.values().forEach(pacer -> pacer.tick(coresEach));
         byName.values().forEach(FairQueue::tick);
         shards.values().forEach(FairQueue::tick);
     }

@@ -1,8 +1,12 @@
 package io.tallyhouse.bench;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.io.Closer;
 import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
@@ -14,6 +18,7 @@ import io.tallyhouse.bench.load.WriterReport;
 import io.tallyhouse.bench.load.Writers;
 import io.tallyhouse.bench.noisy.Surge;
 import io.tallyhouse.bench.noisy.Window;
+import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Futures;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -62,6 +67,7 @@ final class OverloadBench extends Benchmark {
     /**
      * @param arrivedPerSecond what the generators managed to send
      * @param surgeSeconds until the surge's last answer, which is what the rate is taken over
+     * @param lightDuring the part of the steady load whose tenants have at most the average number of tables
      * @param secondsAfter the steady load in each second after the surge was due to end
      * @param recoverySeconds how many of those passed before the first that was back to normal
      */
@@ -73,6 +79,7 @@ final class OverloadBench extends Benchmark {
             Map<String, Long> surgeMisses,
             Latency before,
             Latency during,
+            Latency lightDuring,
             List<Latency> secondsAfter,
             long recoverySeconds,
             boolean withinTarget,
@@ -105,6 +112,7 @@ final class OverloadBench extends Benchmark {
                             surgeMisses));
             WriterReport.line(out, "before", before);
             WriterReport.line(out, "during", during);
+            WriterReport.line(out, "light tenants", lightDuring);
             WriterReport.line(
                     out, "recovery", (recoverySeconds == CALM_SECONDS ? "none in " : "") + recoverySeconds + " s");
             WriterReport.line(out, "target", withinTarget ? "met" : "MISSED");
@@ -149,6 +157,11 @@ final class OverloadBench extends Benchmark {
         long endNanos = start.plusSeconds(seconds()).toNanos();
         Latency before = times.between(workload.warmUpNanos(), start.toNanos());
         Latency during = times.between(start.toNanos(), endNanos);
+        List<Fleet.Member> tables = steady.fleet().tables();
+        Multiset<Tenant> owners = HashMultiset.create(Lists.transform(tables, Fleet.Member::tenant));
+        Latency light = times.of(commit -> commit.dueNanos() >= start.toNanos()
+                && commit.dueNanos() < endNanos
+                && owners.count(tables.get(commit.table()).tenant()) <= tables.size() / workload.tenants());
         List<Latency> after = IntStream.range(0, CALM_SECONDS)
                 .mapToObj(second -> times.between(
                         endNanos + TimeUnit.SECONDS.toNanos(second), endNanos + TimeUnit.SECONDS.toNanos(second + 1)))
@@ -175,7 +188,9 @@ final class OverloadBench extends Benchmark {
         long rate = Math.round(acknowledged / surgeSeconds);
         long arrived =
                 Math.round((offered - misses.getOrDefault("commit: " + Reply.NOT_SENT.kind(), 0L)) / surgeSeconds);
-        boolean withinTarget = rate >= 0.9 * capacity && recoverySeconds <= RECOVERY_SECONDS;
+        boolean withinTarget = arrived >= 0.9 * TIMES_CAPACITY * capacity
+                && rate >= 0.9 * capacity
+                && recoverySeconds <= RECOVERY_SECONDS;
         return new OverloadReport(
                 capacity,
                 arrived,
@@ -184,6 +199,7 @@ final class OverloadBench extends Benchmark {
                 misses,
                 before,
                 during,
+                light,
                 after,
                 recoverySeconds,
                 withinTarget,

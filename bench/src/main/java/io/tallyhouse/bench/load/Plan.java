@@ -43,8 +43,12 @@ public final class Plan {
 
     /** The same commits again, with other files in later partitions, for the same tables. */
     public Plan next() {
+        return next(workload);
+    }
+
+    public Plan next(Workload later) {
         int days = Math.ceilDiv(workload.warmUpSeconds() + workload.seconds(), workload.daySeconds());
-        return new Plan(workload, Math.addExact(firstFile, files), firstDay + days);
+        return new Plan(later, Math.addExact(firstFile, files), firstDay + days);
     }
 
     public int firstFile() {

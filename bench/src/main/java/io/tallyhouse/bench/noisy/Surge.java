@@ -19,9 +19,16 @@ public record Surge(Target lanes, Fleet fleet, Plan plan, Writers writers) imple
     /** A backlog in the generator would keep the surge going after its end. */
     private static final Duration LONGEST_QUEUEING = Duration.ofMillis(250);
 
+    private static final int WARMING_COMMITS_PER_TABLE = 3;
+    private static final int WARMERS = 512;
+
     public static Surge prepare(Target target, Workload workload) {
         Fleet fleet = Fleet.create(target, workload, Map.of());
-        Plan plan = new Plan(workload);
+        Plan warming = new Plan(warming(workload));
+        Writers warmers = new Writers(target, fleet, warming, new Writers.Style(false, false));
+        warmers.prepare();
+        warmers.fill(WARMERS);
+        Plan plan = warming.next(workload);
         Target lanes = target.through(new Driver(target.trust(), 1, Scheduling.PATIENT, LONGEST_QUEUEING));
         Writers writers = new Writers(lanes, fleet, plan, new Writers.Style(false, false));
         writers.prepare();
@@ -45,11 +52,30 @@ public record Surge(Target lanes, Fleet fleet, Plan plan, Writers writers) imple
     }
 
     public Verdict check() {
-        return Verdict.check(fleet, plan, writers.ledger(), 0, lanes.progress());
+        return Verdict.check(fleet, plan, writers.ledger(), plan.startMicros(), lanes.progress());
     }
 
     @Override
     public void close() throws IOException {
         lanes.close();
+    }
+
+    /** Capacity is measured on tables in use, and a table's first commit costs more. */
+    private static Workload warming(Workload surge) {
+        return new Workload(
+                WARMING_COMMITS_PER_TABLE * surge.tables(),
+                1,
+                0,
+                surge.tenants(),
+                surge.tables(),
+                0,
+                surge.minColumns(),
+                surge.maxColumns(),
+                1,
+                0,
+                surge.rowsPerFile(),
+                0,
+                surge.daySeconds(),
+                surge.seed());
     }
 }
