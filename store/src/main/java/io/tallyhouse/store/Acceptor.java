@@ -25,14 +25,16 @@ final class Acceptor {
 
     private final Disk disk;
     private final BallotClock ballots;
+    private final DiskThreads lookupThreads;
     private final DiskThreads indexThreads;
     private final long[] promises = new long[1 << PROMISE_BITS];
     private final Multiset<String> unsyncedKeys = ConcurrentHashMultiset.create();
     private long floor;
 
-    Acceptor(Disk disk, BallotClock ballots, DiskThreads indexThreads) {
+    Acceptor(Disk disk, BallotClock ballots, DiskThreads lookupThreads, DiskThreads indexThreads) {
         this.disk = disk;
         this.ballots = ballots;
+        this.lookupThreads = lookupThreads;
         this.indexThreads = indexThreads;
         raiseFloor(disk.index().state().getBallotCeiling());
     }
@@ -51,11 +53,13 @@ final class Acceptor {
     /** This node's synced votes, without leaving the calling thread if memory can tell. */
     CompletableFuture<Response> votes(List<String> keys, Response.Builder response) {
         Index index = disk.index();
+        boolean few = keys.size() <= INLINE_KEYS;
+        DiskThreads threads = few ? lookupThreads : indexThreads;
         for (String key : keys) {
-            Row row = keys.size() <= INLINE_KEYS ? index.rowInMemory(key) : null;
+            Row row = few ? index.rowInMemory(key) : null;
             if (row == null) {
                 List<String> rest = keys.subList(response.getVotesCount(), keys.size());
-                return indexThreads.run(rest.stream().mapToInt(String::length).sum(), () -> {
+                return threads.run(rest.stream().mapToInt(String::length).sum(), () -> {
                     rest.forEach(other -> response.addVotes(index.row(other).getVote()));
                     return response.build();
                 });

@@ -60,6 +60,10 @@ final class Batch {
         return state;
     }
 
+    int changedRows() {
+        return rows.size();
+    }
+
     Row row(String key) {
         Row row = rows.get(key);
         return row != null ? row : index.row(key);

@@ -6,6 +6,7 @@ import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.store.format.DiskState;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class BatchWriter implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
     private static final int MAX_STEPS = 1_024;
+    /** A batch of more rows keeps a core for long enough that commits' threads should be able to take it. */
+    private static final int PROMPT_ROWS = 64;
 
     private record Step(Consumer<Batch> action, CompletableFuture<DiskState> done) {}
 
@@ -34,6 +37,7 @@ final class BatchWriter implements Closeable {
     private final ByteBudget budget = new ByteBudget();
     private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
     private final Thread thread;
+    private Scheduling scheduling = Scheduling.PROMPT;
     private boolean closed;
     private volatile boolean failing;
 
@@ -110,10 +114,18 @@ final class BatchWriter implements Closeable {
         space.refresh();
     }
 
+    private void schedule(Scheduling wanted) {
+        if (wanted != scheduling) {
+            scheduling = wanted;
+            wanted.applyToThisThread();
+        }
+    }
+
     private DiskState commitAll(List<Step> taken) throws IOException {
         Batch batch = batches.get();
         try {
             taken.forEach(step -> step.action().accept(batch));
+            schedule(batch.changedRows() > PROMPT_ROWS ? Scheduling.PATIENT : Scheduling.PROMPT);
             DiskState state = batch.commit();
             if (!state.getRecovering()) {
                 mark.moveTo(state.getStamp());

@@ -27,6 +27,7 @@ final class Compactor {
     private final Copies copies;
     private final InstantSource clock;
     private final Duration eraseWithin;
+    private final DrainingPacks draining = new DrainingPacks();
 
     Compactor(Disk disk, Copies copies, InstantSource clock, Duration eraseWithin) {
         this.clock = clock;
@@ -36,13 +37,19 @@ final class Compactor {
     }
 
     void compactAll() throws IOException {
-        List<Packs.Use> wasteful = disk.packs().uses().stream()
-                .filter(use -> use.garbageBytes() >= use.liveBytes() || (use.garbageBytes() > 0 && isOld(use.pack())))
+        List<Packs.Use> uses = disk.packs().uses();
+        draining.look(uses);
+        List<Packs.Use> wasteful = uses.stream()
+                .filter(use -> isWorthMoving(use) || (use.garbageBytes() > 0 && isOld(use.pack())))
                 .sorted(Comparator.comparingLong(Packs.Use::liveBytes))
                 .toList();
         for (Packs.Use use : wasteful) {
             compact(use.pack());
         }
+    }
+
+    private boolean isWorthMoving(Packs.Use use) {
+        return use.garbageBytes() >= use.liveBytes() && (disk.space().isFull() || !draining.isDraining(use));
     }
 
     /** A pack's number is the time of its start. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.StampedLock;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -64,6 +66,10 @@ final class Database implements Closeable {
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(cache)
                         .setFilterPolicy(filter)
+                        // A large file's whole filter outgrows a shard of the cache, and each look-up reads it again.
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setPinTopLevelIndexAndFilter(true)
                         .setCacheIndexAndFilterBlocks(true)
                         .setPinL0FilterAndIndexBlocksInCache(true))
                 .setTablePropertiesCollectorFactory(List.of(compactDeletions));
@@ -104,8 +110,10 @@ final class Database implements Closeable {
         });
     }
 
-    /** Applies and syncs all of the edits or none. */
+    /** Applies and syncs all of the edits or none. Of two for one key, the later wins. */
     void write(List<Edit> edits) {
+        // RocksDB inserts a key fastest next to the one before. The sort is stable.
+        edits.sort((first, second) -> Arrays.compareUnsigned(first.key, second.key));
         access(() -> {
             try (WriteBatch batch = new WriteBatch()) {
                 for (Edit edit : edits) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Scheduling;
 import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -13,9 +14,11 @@ final class DiskThreads implements Closeable {
     private final ByteBudget budget = new ByteBudget();
     private final ExecutorService threads;
 
-    DiskThreads(String name, int count) {
+    DiskThreads(String name, int count, Scheduling scheduling) {
         threads = Executors.newFixedThreadPool(
-                count, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+                count,
+                scheduling.threads(
+                        Thread.ofPlatform().name(name + "-", 0).daemon().factory()));
     }
 
     <T> CompletableFuture<T> run(int requestBytes, Supplier<T> task) {

@@ -9,10 +9,13 @@ import java.util.function.Consumer;
 
 /** Reads a partner's feed from this node's cursor, and moves the cursor past what has been dealt with. */
 record FeedReader(Disk disk, Peers peers, Holdings holdings, String partner) {
+    /** Saving waits for a turn of the writer, and a busy one casts more votes in a turn than a page has. */
+    private static final int PAGES_PER_SAVE = 16;
+
     /** Returns the last page. {@code catchUp} must leave this node with each entry's vote or a later one. */
     Response readThrough(Placement placement, long sequence, Consumer<List<FeedEntry>> catchUp) {
-        while (true) {
-            long cursor = disk.index().cursorInto(partner);
+        long cursor = disk.index().cursorInto(partner);
+        for (int pages = 1; ; pages++) {
             Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setThrough(sequence);
             Response page = peers.ask(
                     partner,
@@ -21,8 +24,11 @@ record FeedReader(Disk disk, Peers peers, Holdings holdings, String partner) {
                             .setFeed(feed)
                             .build());
             catchUp.accept(page.getEntriesList());
-            if (page.getReached() > cursor) {
-                holdings.commit(placement, batch -> batch.state().putCursors(partner, page.getReached()));
+            long reached = Math.max(cursor, page.getReached());
+            cursor = reached;
+            if ((!page.getMore() || pages % PAGES_PER_SAVE == 0)
+                    && reached > disk.index().cursorInto(partner)) {
+                holdings.commit(placement, batch -> batch.state().putCursors(partner, reached));
             }
             if (!page.getMore()) {
                 return page;

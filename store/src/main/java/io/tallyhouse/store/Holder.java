@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,13 +29,17 @@ final class Holder {
         pause = settings.get(StoreSettings.MAINTENANCE_INTERVAL);
         // Closed in reverse, so that nothing outlives what it uses.
         resources.register(disk);
-        DiskThreads indexThreads = resources.register(new DiskThreads("store-index", INDEX_THREADS));
-        DiskThreads fileThreads = resources.register(new DiskThreads("store-files", FILE_THREADS));
+        // A commit's look-up must not queue behind a batch of deletes or a page of a feed.
+        DiskThreads lookupThreads =
+                resources.register(new DiskThreads("store-lookup", INDEX_THREADS, Scheduling.PROMPT));
+        DiskThreads indexThreads =
+                resources.register(new DiskThreads("store-index", INDEX_THREADS, Scheduling.PATIENT));
+        DiskThreads fileThreads = resources.register(new DiskThreads("store-files", FILE_THREADS, Scheduling.PROMPT));
         resources.register(jobs);
         Refiller refiller =
                 resources.register(new Refiller(disk, coordinator, settings.get(StoreSettings.REPAIR_RATE), meters));
 
-        Acceptor acceptor = new Acceptor(disk, coordinator.ballots(), indexThreads);
+        Acceptor acceptor = new Acceptor(disk, coordinator.ballots(), lookupThreads, indexThreads);
         Copies copies = new Copies(disk, meters);
         Acknowledgements acknowledgements = new Acknowledgements(coordinator::partners);
         Holdings holdings = new Holdings(disk, coordinator);

@@ -141,7 +141,10 @@ final class Index {
         rows.forEach((key, row) -> {
             ByteString bytes = row.toByteString();
             edits.add(new Database.Edit(Section.ROWS.key(key), row.hasVote() ? bytes.toByteArray() : null));
-            encoded.put(key, bytes);
+            // Collection's tombstones would push out the uploads that commits are about to check.
+            if (row.getVote().hasWrite()) {
+                encoded.put(key, bytes);
+            }
             // Or a look-up could see the old row after a scan has seen the new.
             recent.forget(key);
         });

@@ -2,6 +2,7 @@ package io.tallyhouse.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Scheduling;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,6 +57,7 @@ final class Jobs implements Closeable {
     }
 
     private void loop(String name, Duration pause, Job job) {
+        Scheduling.PATIENT.applyToThisThread();
         long workedAtNanos = System.nanoTime();
         boolean reported = false;
         while (isWanted(name)) {

@@ -36,6 +36,7 @@ final class RecentRows {
     }
 
     void forget(String key) {
-        slots.set(slotOf(key, SLOT_BITS), null);
+        slots.updateAndGet(
+                slotOf(key, SLOT_BITS), entry -> entry == null || entry.key().equals(key) ? null : entry);
     }
 }
