@@ -90,8 +90,30 @@ overloaded machine kept their logs, and only the last had failed turns. One run 
 | 589,200 in 40 tables, dooming's pace raised | 17,053 | workers kept 32 tables each, so one idled while another had a backlog |
 | the same with 8 tables each, at twice the load average | 8,450 | all three worked evenly, then all nearly stopped together for 12 s |
 
-In that stop, deletes failed because too few store nodes could serve them. Before the retry, each such failure cost a table its lease. Why
-the store stopped is the next thing to find; a write stall of its index is a guess.
+In that stop, deletes failed because too few store nodes could serve them. Before the retry, each such failure cost a table its lease.
+
+## Why the store stopped answering deletes
+
+We had two guesses about the index, and neither held.
+
+| guess | what we saw |
+|---|---|
+| A write stall of RocksDB | The same "no answer" came back in a run at a load average of 300, and no node's index logged a stall. |
+| A large file's filter outgrows a 2 MB shard of the block cache, and is read again for each look-up | Filters reach 1.1 MB, but deleting 620,000 rows from a bare index read about 140 bytes a look-up throughout. We partitioned them anyway, as the catalog does; a look-up went from about 5.5 to 6.5 µs. |
+
+What that run did show was a plain queue. Thread dumps had all three writers at work, with about a tenth of a core each. The collector's pace
+is a ceiling and knew nothing of that: 3 workers × 8 tables × 4 batches put up to 24,576 deletes before each writer. Below about 5,000 a
+second the last of them waits over the 5 s timeout, and its retry joins the same queue. The run at 6,670 a second had 32 tables a worker, so
+four times that queue, and no retry. Its 88 s would be 28 of work and one lost lease of 60, but it kept no logs to prove it.
+
+| found | change |
+|---|---|
+| Nothing bounded the deletes in the store | A worker has 6 batches there at most, so a slow store slows it. |
+| Followers saved their cursor after each page of 1,000 votes, and so waited a turn of the writer, in which it cast more than that. In the first 40 s not one tombstone was purged. | A save every 16 pages. |
+| The earlier stop began at 52% of the backlog, which is when every pack becomes half garbage, and compaction starts moving objects that are about to go. | A pack that is emptying fast is left alone. |
+| A batch's index edits came in no order | Sorted, they cost about 13 µs an object against 18 (one run each, thread CPU, bare index). |
+| Commits' look-ups shared four threads with batches and feeds, and tombstones pushed fresh uploads out of the row cache | Look-ups have their own threads. Bulk threads, jobs and a writer with a large batch are `PATIENT`. Tombstones are not cached. |
+
 [Performance](../docs/performance.md) has the figures.
 
 ## Polling

@@ -8,6 +8,7 @@ import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 
@@ -22,11 +23,17 @@ public final class Collector {
     private static final int BATCHES_PER_TURN = 12;
     /** A batch mostly waits for disks and round trips. */
     private static final int BATCHES_AT_ONCE = 4;
+    /**
+     * Of all tables together. The pace is only a ceiling: a store that is slower must slow the collector, or its
+     * writers' queues grow until deletes and uploads time out.
+     */
+    static final int BATCHES_IN_STORE = 6;
 
     private final Upkeep upkeep;
     private final ObjectStore store;
     private final IntConsumer pace;
     private final Counter deleted;
+    private final Semaphore roomInStore = new Semaphore(BATCHES_IN_STORE, true);
 
     /** @param pace blocks until that many objects may be deleted */
     public Collector(Upkeep upkeep, ObjectStore store, IntConsumer pace, MeterRegistry metrics) {
@@ -50,7 +57,12 @@ public final class Collector {
 
     private int delete(TableId table, List<ObjectVersion> batch, boolean last) {
         pace.accept(batch.size());
-        store.deleteAll(batch);
+        roomInStore.acquireUninterruptibly();
+        try {
+            store.deleteAll(batch);
+        } finally {
+            roomInStore.release();
+        }
         upkeep.forget(table, batch, last);
         return batch.size();
     }
