@@ -168,6 +168,28 @@ def test_a_credential_made_here_signs_in_until_it_is_revoked(console: Browser, t
     assert sign_in_status() == 401
 
 
+def test_a_session_is_renewed_admits_to_being_out_of_date_and_ends_with_its_token(console: Browser) -> None:
+    def change_session(fields: dict[str, object]) -> None:
+        source = (
+            "sessionStorage.tallyhouse = JSON.stringify({...JSON.parse(sessionStorage.tallyhouse), ...arguments[0]})"
+        )
+        console.script(source, fields)
+
+    change_session({"renewAtMs": 0})
+    console.script("return import('/console/api.js').then((api) => api.renewTokenIfDue())")
+    assert console.script("return JSON.parse(sessionStorage.tallyhouse).renewAtMs > Date.now()")
+    console.press("Usage")
+    console.sees_row("commits")
+
+    console.driver.set_network_conditions(offline=True, latency=0, throughput=-1)
+    try:
+        console.sees("Not up to date", ".notice")
+        change_session({"token": "ended"})
+    finally:
+        console.driver.delete_network_conditions()
+    console.sees("Client secret", ".sign-in")
+
+
 def test_the_operator_sets_a_limit_and_sees_the_tenant_throttled(browser: Browser, tenant: Tenant) -> None:
     def keep_reading() -> None:
         headers = {"Authorization": f"Bearer {tenant.token}"}
