@@ -40,11 +40,18 @@ public record Race(Queries tallyhouse, PlainDuck plain, PrintWriter progress) {
     public List<Times> run(int timedRounds) {
         List<List<Heat>> rounds = new ArrayList<>();
         for (int round = 0; round <= WARM_UP_ROUNDS + timedRounds; round++) {
-            progress.printf("Round %d of %d%n", round + 1, 1 + WARM_UP_ROUNDS + timedRounds);
             boolean isFirst = round == 0;
             rounds.add(IntStream.rangeClosed(1, Tpch.QUERIES)
                     .mapToObj(number -> heat(number, isFirst))
                     .toList());
+            progress.printf(
+                    "Round %d of %d: %,.0f ms, and plain DuckDB %,.0f ms%n",
+                    round + 1,
+                    1 + WARM_UP_ROUNDS + timedRounds,
+                    rounds.getLast().stream().mapToDouble(heat -> heat.ours.ms).sum(),
+                    rounds.getLast().stream()
+                            .mapToDouble(heat -> heat.theirs.ms)
+                            .sum());
         }
         return IntStream.range(0, Tpch.QUERIES)
                 .mapToObj(index -> times(
