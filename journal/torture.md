@@ -133,6 +133,31 @@ then all three at once, each coming back without its mark, and then one was cut 
 commits were there exactly once, 318 of unknown outcome having been resent. The benchmark never retries, so 3,881
 commits were missed during the outages, most of them because their upload went to a node that was down.
 
+## An hour on separate machines
+
+`torture --with ingest,revocation --seconds 3600 --seed 40 --url ...` ran once, on `af9d86c`, against three virtual machines of
+4 cores, from a fourth. SQL was left out, because the audit was already known to raise false alarms on its results.
+
+The faults were power cuts that drop unsynced writes, of one machine and of all; full, one-way and bridged partitions of up to
+70 s; pauses, SIGTERM and packet loss; disks capped at 10 to 150 operations a second, or filled; clocks stepped by up to 4 days;
+3 empty disks and 4 old ones, three of them beside a laggard; a drain, the replacement of a dead fourth node, and two new shards.
+Four more losses of a disk were skipped, as the cluster was not yet whole. The added nodes ran on the clients' machine.
+
+| stretches of trouble | commits acknowledged | of them posts | snapshots read in full | audit |
+|---|---|---|---|---|
+| 95 | 319,185 | 98,917 | 20,568 | 174,042 objects, no problem |
+
+**The run failed.** No answer was wrong, but in the last round two restores had no final answer in six minutes. That build
+lacked the fix for starved restores, and we take this for the same fault. The hour has not been repeated since the fix.
+The logs also had 13 errors from requests that outlived a stopping node's threads, and after the last old disk one node took
+ten minutes to fetch its objects again, before bulk refill.
+
+## Seed 6 on an overloaded machine
+
+On `33b89c8`, at a load average of 200 to 305, `--seconds 300 --seed 6` failed: the shards were not all healthy for four minutes,
+and a restore had no answer in six, although that build has the fix. Leaders were elected again and again, up to term 47, and
+commits fell to about one a second. No answer was wrong. We suspect a lack of CPU, perhaps fed by resent restores, and have shown neither.
+
 ## Not covered
 
 By torture itself: position deletes, multipart uploads, TLS, SQL's rewrites, five nodes for longer than a move, the loss of a
