@@ -152,11 +152,14 @@ lacked the fix for starved restores, and we take this for the same fault. The ho
 The logs also had 13 errors from requests that outlived a stopping node's threads, and after the last old disk one node took
 ten minutes to fetch its objects again, before bulk refill.
 
+Two minutes of `--all --seed 41` on `73eec6c`, with a partition, a pause and two power cuts, then kept every promise: 6,526
+commits, 74 queries and 68 inserts.
+
 ## Seed 6 on an overloaded machine
 
 On `33b89c8`, at a load average of 200 to 305, `--seconds 300 --seed 6` failed: the shards were not all healthy for four minutes,
 and a restore had no answer in six, although that build has the fix. Leaders were elected again and again, up to term 47, and
-commits fell to about one a second. No answer was wrong. We suspect a lack of CPU, perhaps fed by resent restores, and have shown neither.
+commits fell to about one a second. A benchmark was taking most of the cores at top priority. No answer was wrong. We suspect a lack of CPU, perhaps fed by resent restores, and have shown neither.
 
 ## Not covered
 
