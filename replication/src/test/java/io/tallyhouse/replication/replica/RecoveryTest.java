@@ -92,6 +92,20 @@ class RecoveryTest {
         assertThat(recovery.fenceTerm()).isEqualTo(3);
     }
 
+    /** Four voters commit on three, so a later leader that undid the removal shows in the log of one that was heard. */
+    @Test
+    void aRemovalThatALaterLeaderUndidNeedsTheRemovedNode() {
+        Function<String, Standing> removing = node -> standing(node, voters("abc"), 2, 9).toBuilder()
+                .setCommitted(voters("abcd"))
+                .build();
+        Standing own = removing.apply("a");
+        List<Standing> answers = new ArrayList<>(List.of(removing.apply("b"), standing("c", voters("abcd"), 3, 9)));
+
+        assertThat(Recovery.weigh(own, answers)).isEmpty();
+        answers.add(standing("d", voters("abcd"), 3, 12));
+        assertThat(Recovery.weigh(own, answers)).contains(new Recovery.Verdict(3, LogPoints.of(3, 12), 0));
+    }
+
     /** It may have been promoted since, and have committed with the silent voter alone. */
     @Test
     void aLearnerBesideTwoVotersNeedsBoth() {

@@ -36,6 +36,7 @@ import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -178,6 +179,34 @@ class StockClientIT {
         assertThat(readIds(IcebergGenerics.read(table).appendsAfter(lastId))).containsExactly(4L, 10L);
         assertThatThrownBy(() -> readIds(IcebergGenerics.read(table).appendsAfter(2)))
                 .hasMessageContaining("not an ancestor");
+    }
+
+    @Test
+    void anOvertakenReplacementThatKeepsAFileIsRefusedAndLosesNothing() throws Exception {
+        Table table = catalog.createTable(name("events"), Events.SCHEMA);
+        DataFile kept = write(table, 1);
+        table.newAppend().appendFile(kept).commit();
+        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
+        replace.newAppend()
+                .appendFile(kept)
+                .appendFile(write(replace.table(), 2))
+                .commit();
+        var nativeTable = tenant.table(name("events"));
+        // Unlike the stock client's, this snapshot leaves the kept file its sequence number.
+        Snapshot stale = table.newAppend().appendFile(write(table, 2)).apply();
+        String body = """
+                {"requirements": [], "updates": [{"action": "remove-snapshot-ref", "ref-name": "main"},
+                 {"action": "add-snapshot", "snapshot": %s},
+                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
+                """.formatted(
+                SnapshotParser.toJson(stale).replaceFirst("\"parent-snapshot-id\":\\d+,", ""), stale.snapshotId());
+        nativeTable.append(Events.rows(3));
+
+        assertThatThrownBy(replace::commitTransaction).isInstanceOf(BadRequestException.class);
+        HttpResponse<String> reply = post("namespaces/app/tables/events", body);
+        assertThat(reply.statusCode()).isEqualTo(409);
+        assertThat(reply.body()).contains("keeps some of its files");
+        assertThat(Events.readIds(nativeTable)).containsExactlyInAnyOrder(1L, 3L);
     }
 
     @Test
