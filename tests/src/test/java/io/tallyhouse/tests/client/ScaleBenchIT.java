@@ -30,8 +30,9 @@ class ScaleBenchIT {
         JsonNode grown = report.at("/stages/1");
         long firstRun = empty.at("/check/acknowledged").asLong();
         assertThat(report.at("/passed").asBoolean()).isTrue();
-        assertThat(empty.at("/census/tables").asLong()).isEqualTo(10);
-        assertThat(grown.at("/census/tables").asLong()).isEqualTo(10 + 60);
+        // One more is the table that the reads list.
+        assertThat(empty.at("/census/tables").asLong()).isEqualTo(10 + 1);
+        assertThat(grown.at("/census/tables").asLong()).isEqualTo(10 + 1 + 60);
         assertThat(grown.at("/census/dropped-tables").asLong()).isEqualTo(200);
         assertThat(grown.at("/census/snapshots").asLong()).isGreaterThanOrEqualTo(4_000 + firstRun);
         assertThat(grown.at("/check/acknowledged").asLong()).isPositive();
