@@ -199,7 +199,8 @@ class StockClientIT {
                  {"action": "add-snapshot", "snapshot": %s},
                  {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
                 """.formatted(
-                SnapshotParser.toJson(stale).replaceFirst("\"parent-snapshot-id\":\\d+,", ""), stale.snapshotId());
+                        SnapshotParser.toJson(stale, false).replaceFirst("\"parent-snapshot-id\":\\d+,", ""),
+                        stale.snapshotId());
         nativeTable.append(Events.rows(3));
 
         assertThatThrownBy(replace::commitTransaction).isInstanceOf(BadRequestException.class);
