@@ -80,13 +80,8 @@ final class ChoreLoop implements AutoCloseable {
 
     private static ThreadFactory threadFactory(Thread.Builder builder) {
         ThreadFactory factory = builder.factory();
-        if (builder instanceof Thread.Builder.OfVirtual) {
-            return factory;
-        }
-        return work -> factory.newThread(() -> {
-            Scheduling.BACKGROUND.applyToThisThread();
-            work.run();
-        });
+        // At a low priority, merges fall behind on a full machine, and files pile up just when commits are most.
+        return builder instanceof Thread.Builder.OfVirtual ? factory : Scheduling.PATIENT.threads(factory);
     }
 
     private void dispatch() {
