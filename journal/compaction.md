@@ -117,6 +117,14 @@ and a weak comparison: the machine was fuller during the second, which starves l
 We first let such a table wait for 128 files or 15 minutes. A test that appends 75 slowly showed that this broke the documented turn
 after 64. Much larger merges would save little, since most of the cost is by file, and their commits would hold their shard longer.
 
+## Priority
+
+Merges and their children ran at nice 10, to keep out of commits' way. On a full machine that starved them when they were most needed: in
+`bench steady` the busiest partition reached 1,810 files during the cold start, and 567 later. They now keep the node's priority and ask for a
+[long time slice](scheduling.md), so a commit's thread still goes first. The next run peaked at 271, and commits' p99 was 17.7 ms against 24.8. That is one run
+each, at load averages of 135 to 250, and more of our own tests ran beside the first. We have not measured the price on a machine with few cores, where six
+merges can now take their full share.
+
 ## Refused output
 
 A refused merge used to delete its own output, to spare it three days' wait. But a tenant can list that file and commit

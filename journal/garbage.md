@@ -114,6 +114,12 @@ four times that queue, and no retry. Its 88 s would be 28 of work and one lost l
 | A batch's index edits came in no order | Sorted, they cost about 13 µs an object against 18 (one run each, thread CPU, bare index). |
 | Commits' look-ups shared four threads with batches and feeds, and tombstones pushed fresh uploads out of the row cache | Look-ups have their own threads. Bulk threads, jobs and a writer with a large batch are `PATIENT`. Tombstones are not cached. |
 
+With all of these, one run collected 22,861 a second, and no delete timed out. It had much more CPU than the run that we studied, so the two
+are no comparison, and we cannot say what each change gave. Other tables' p99 was still 3.34 times as high, on a machine with no idle core.
+A node's CPU then went 24% to applying the catalog's rows, 15% to RocksDB's flushes and compactions, 14% to the store's writer, 7% to its index
+threads and 6% to following feeds. The writer used about three quarters of a core, so it is the next limit: 40% of that inserts edits, and 33% reads rows,
+most of which the round's first phase has just read. Purging trailed by up to 370,000 tombstones.
+
 [Performance](../docs/performance.md) has the figures.
 
 ## Polling
