@@ -12,7 +12,7 @@ import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 
 /**
  * Calls between nodes. A heartbeat tells how its sender is, and whichever node has the newer map gives it to the other, so maps spread whether or not the root group is up.
@@ -25,10 +25,10 @@ final class Gossip {
     private final Transport transport;
     private final MapKeeper keeper;
     private final Liveness liveness;
-    private final Executor threads;
+    private final ExecutorService threads;
 
     /** @param threads for work that blocks */
-    Gossip(Transport transport, MapKeeper keeper, Liveness liveness, Executor threads) {
+    Gossip(Transport transport, MapKeeper keeper, Liveness liveness, ExecutorService threads) {
         this.transport = transport;
         this.keeper = keeper;
         this.liveness = liveness;
@@ -97,7 +97,11 @@ final class Gossip {
         return transport.call(node, Service.CLUSTER, call.build().toByteString(), timeout);
     }
 
+    /** A stop refuses or interrupts the task, which is no error. */
     private CompletableFuture<ByteString> inBackground(Runnable task) {
-        return CompletableFuture.runAsync(task, threads).thenApply(_ -> ByteString.EMPTY);
+        return completedFuture(ByteString.EMPTY)
+                .whenCompleteAsync((_, _) -> task.run(), threads)
+                .exceptionallyCompose(problem -> CompletableFuture.failedFuture(
+                        threads.isShutdown() ? Failure.UNKNOWN.because("the node is stopping") : problem));
     }
 }

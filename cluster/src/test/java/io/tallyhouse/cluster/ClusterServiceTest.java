@@ -9,7 +9,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.cluster.wire.ClusterCall;
 import io.tallyhouse.cluster.wire.StoredMap;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.ReplicationService;
@@ -17,6 +19,7 @@ import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.transport.InProcessNetwork;
+import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -218,6 +221,18 @@ class ClusterServiceTest {
                     .extracting(shard -> shard.leader().orElseThrow())
                     .containsExactly(byShard);
         });
+    }
+
+    /** Any other failure would have been logged as an error. */
+    @Test
+    void aCallDuringAStopIsToldOfTheStop() throws Exception {
+        configured = Nodes.numbered(1, 7000);
+        start("n1");
+        clusters.get("n1").close();
+        ByteString call = ClusterCall.newBuilder().setVouch(true).build().toByteString();
+
+        assertThatThrownBy(() -> Futures.await(network.join("peer").call("n1", Service.CLUSTER, call, PATIENCE)))
+                .hasMessageContaining("is stopping");
     }
 
     private void start(String... ids) throws Exception {
