@@ -74,7 +74,7 @@ itself slows only the request that earned it.
 
 A sign-in is charged only once its secret is right. Charging by the claimed client id would let anyone lock a tenant out.
 
-## Measurements
+## The first measurements
 
 All were taken on a 32-core machine with a load average of about 100 from other work, so they show that the parts work, and not
 whether the targets are met. The slot counts and defaults have not been tuned against a quiet full-size run.
@@ -86,8 +86,8 @@ whether the targets are met. The slot counts and defaults have not been tuned ag
 | `bench overload` at 4,500 commits/s for 5 s, with 16 commit slots to force a queue | 815/s acknowledged, the rest 429, none unknown; normal again in the first second after |
 
 In that noisy run all 40 huge commits landed within the window: ten seconds of `large-commits` was most of the attack. The
-bursts of `commits`, `large-commits` and `reads` are now two seconds. Huge commits remain the hardest case, since each part of
-512 files holds its shard's thread, and no queue in front of the shard can shorten that.
+bursts of `commits`, `large-commits` and `reads` are now two seconds. Huge commits were still the hardest case, since each part of
+512 files holds its shard's thread. [Pacing](pacing.md) takes that up.
 
 A load was first charged like a listing, at 1 for each 4 KiB. With 1,000 snapshots a load is about 630 KB, so by arithmetic
 `reads` would have held a whole tenant to 64 engine commits a second. That text is cached, and now costs a sixteenth as much:
