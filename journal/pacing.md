@@ -54,7 +54,20 @@ That is not mended.
 
 The first run at full size, with `--capacity 45000`, acknowledged 28,595 a second. Only 58,614 a second arrived, since the generators share the
 machine. No thread was full and 15% of the machine was idle. Queries and request threads took 3.3 cores, which usual commits do
-not use: the surge's 36,000 tables were new, and a first commit reads its layout. The benchmark now commits to them beforehand.
+not use. We blamed the surge's 36,000 new tables, since a first commit reads its layout, and made the benchmark commit to them beforehand.
+
+That guess was mostly wrong. The next run gave 31,594 a second, and those threads still took 3.0 cores. Whatever sends commits the
+long way is not found; renewals of 5,000 tenants' permits and misses in the cache of layouts are the suspects.
+
+| cores in the second run, on all nodes | HTTP | applying | ZGC | queries | request threads | transport | Raft | generators | idle |
+|---|---|---|---|---|---|---|---|---|---|
+| | 5.3 | 6.7 | 2.4 | 1.6 | 1.4 | 1.1 | 1.0 | 4.5 | 4.7 |
 
 It also refused 54% of the steady load, which looked unfair. Its tenants follow Zipf's law, and by arithmetic an equal cap for all
-tenants refuses about half of it. The report now shows the light tenants apart.
+tenants refuses about half of it. The report now shows the light tenants apart. In the second run they lost 12%, against 43% for
+all, and their p50 was 374 ms. The manual-clock test promises far better, so much of their wait is probably outside the fair queue.
+
+## Still open
+
+On a machine with a load average of 130 to 230, `bench steady` had 9 of its commits of 200 files refused for 30 s, for their share of large
+commits. Slow commits shrink the share to its floor whatever made them slow, and the estimate by bytes is high for wide tables.
