@@ -161,6 +161,11 @@ On `33b89c8`, at a load average of 200 to 305, `--seconds 300 --seed 6` failed: 
 and a restore had no answer in six, although that build has the fix. Leaders were elected again and again, up to term 47, and
 commits fell to about one a second. A benchmark was taking most of the cores at top priority. No answer was wrong. We suspect a lack of CPU, perhaps fed by resent restores, and have shown neither.
 
+Reading the code then found one way for a starved group to stay behind: a command had 2 s for its queue and its entry together, so
+behind a standing queue each was reported unknown as soon as it was appended, and resent. `151d765` mends that. On `bce9aac`, at a
+load average of about 20, the same command kept every promise through 22 faults and 30,915 commits. Both the code and the load had
+changed, so this does not show which mattered.
+
 ## Not covered
 
 By torture itself: position deletes, multipart uploads, TLS, SQL's rewrites, five nodes for longer than a move, the loss of a
