@@ -15,6 +15,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,16 +98,18 @@ class MembershipIT {
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
     }
 
-    /** Returns the node that runs it. */
+    /** Returns the node that runs it. A node that competes for it and loses also shows a query, for one heartbeat. */
     private TestNode awaitQuery() {
+        AtomicReference<List<String>> before = new AtomicReference<>(List.of());
         return cluster.node(await().atMost(TestCluster.PATIENCE)
+                .during(Duration.ofSeconds(3))
                 .until(
                         () -> cluster.admin().cluster().nodes().stream()
                                 .filter(node -> node.queries() > 0)
-                                .findAny(),
-                        Optional::isPresent)
-                .orElseThrow()
-                .id());
+                                .map(ClusterStatus.Node::id)
+                                .toList(),
+                        busy -> before.getAndSet(busy).equals(busy) && busy.size() == 1)
+                .getFirst());
     }
 
     private void awaitSettled(Predicate<ClusterStatus> wanted) {
