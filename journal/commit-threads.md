@@ -77,3 +77,21 @@ as the rest.
 **Most request keys need no look-up.** At 40,000 commits/s, finding that a key was new took 6% of a node's CPU. A UUIDv7
 carries its time, so the head row keeps the latest time seen, and a later key is known to be new. That also spares a
 cold table one of its two reads from disk.
+
+## Old against new
+
+`./tallyhouse bench commit --tables 30000 --seconds 15 --warm-up 20`, alternating on a quiet machine. Times are in ms.
+
+| | `6e0ae50`, three runs | `bce9aac`, three runs |
+|---|---|---|
+| cores stolen | 0.03, 0.45, 0.02 | 0.01, 0.01, 0.03 |
+| p50 | 2.88, 3.36, 2.63 | 1.97, 1.87, 2.05 |
+| p99 | 13.86, 17.62, 12.46 | 5.69, 5.66, 5.82 |
+| p99.9 | 28.50, 31.84, 39.81 | 10.10, 8.25, 8.28 |
+| worst | 81.3, 72.8, 123.2 | 20.4, 12.4, 13.9 |
+| nodes' CPU a commit, µs | 1586, 1590, 1554 | 1186, 1146, 1257 |
+| generator late, p99 | 1.17, 1.43, 0.82 | 0.85, 0.88, 0.94 |
+
+No commit was missed, and every check passed. The old commit's worst p99 came with the most stolen CPU, but its best is still over
+twice the new one's worst. The table shows everything between the two commits, including [short time slices](scheduling.md) for the
+nodes and the generator, and not this page's changes alone.

@@ -50,6 +50,21 @@ than our synthetic ones, about a core for 35 MB/s. Most of that work was also le
 rows in minutes. The benchmark does not wait for it, so it is harsher than a catalog that grew slowly, but its 30 s are too
 short to show a steady state either way.
 
+## At full size again
+
+One run of `bce9aac` on a quiet machine, with nearer levels and the pace of 16 MB/s (`bench scale --skew 0 --seconds 30 --warm-up 12`):
+
+| size | p50 | p99 | p99.9 | worst | CPU a commit, µs | cores stolen |
+|---|---|---|---|---|---|---|
+| empty | 1.87 | 5.87 | 9.82 | 15.3 | 877 | 0.01 |
+| full | 2.10 | 6.64 | 21.49 | 50.8 | 1,268 | 0.02 |
+
+The p99 grew 1.13 times, where it had doubled, and is 0.3 ms inside the bound of 1.1 times plus 0.5. The p99.9 is worse than the first
+run's 18.1: one second had a p99 of 41.15, and we do not know why. A commit still costs 45% more CPU at full size; this run was not profiled.
+
+The two runs are no controlled comparison. The first grew in two steps and had 0.26 cores stolen, and other changes lie between them.
+Pacing also puts work off, and we did not measure whether compactions keep up over a longer run.
+
 ## Not built
 
 Keeping recent rows in a database of their own, so that idle tables are never rewritten, would take the size out of it
