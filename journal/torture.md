@@ -166,6 +166,12 @@ behind a standing queue each was reported unknown as soon as it was appended, an
 load average of about 20, the same command kept every promise through 22 faults and 30,915 commits. Both the code and the load had
 changed, so this does not show which mattered.
 
+## Still open: SQL on a node whose clock has stepped
+
+`--all --seconds 150 --seed 41` on `edf5534` fails. While one node's clock was stepped, sound queries on its worker failed; torture
+counted 8 such findings. The one whose message we read in full says that `x-amz-date` was over 15 minutes off: the worker's client signs S3
+requests by the machine's clock, not by the node's corrected one. Every other promise was kept. The client must take the node's clock.
+
 ## Not covered
 
 By torture itself: position deletes, multipart uploads, TLS, SQL's rewrites, five nodes for longer than a move, the loss of a
