@@ -166,11 +166,16 @@ behind a standing queue each was reported unknown as soon as it was appended, an
 load average of about 20, the same command kept every promise through 22 faults and 30,915 commits. Both the code and the load had
 changed, so this does not show which mattered.
 
-## Still open: SQL on a node whose clock has stepped
+## Still open: seed 41
 
 `--all --seconds 150 --seed 41` on `edf5534` fails. While one node's clock was stepped, sound queries on its worker failed; torture
 counted 8 such findings. The one whose message we read in full says that `x-amz-date` was over 15 minutes off: the worker's client signs S3
-requests by the machine's clock, not by the node's corrected one. Every other promise was kept. The client must take the node's clock.
+requests by the machine's clock, not by the node's corrected one. Every other promise was kept.
+
+The client now takes the node's clock, but no judged run shows that this mends it. The next run of the same command **stalled in the
+drain that follows the clock step**, and we ended it after four minutes, with no record. A replica's copy from the node whose clock had
+stepped timed out every 30 s, again and again. The first run's drain had taken 82 s. The cause is not found. One suspect is a timed wait
+in RocksDB that goes by the wall clock, such as that of the rate limiter which [paces compactions](growing-rows.md).
 
 ## Not covered
 

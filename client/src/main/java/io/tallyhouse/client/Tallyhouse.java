@@ -7,6 +7,7 @@ import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.Failure;
 import java.net.URI;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -21,12 +22,12 @@ public final class Tallyhouse implements AutoCloseable {
     private final List<URI> urls;
     private final Nodes nodes;
 
-    private Tallyhouse(List<URI> urls, Timeouts timeouts, SSLContext trust) {
+    private Tallyhouse(List<URI> urls, Timeouts timeouts, SSLContext trust, InstantSource clock) {
         if (urls.isEmpty()) {
             throw Failure.INVALID.because("the client needs the URL of at least one node");
         }
         this.urls = urls.stream().map(Tallyhouse::base).distinct().toList();
-        this.nodes = new Nodes(timeouts, trust);
+        this.nodes = new Nodes(timeouts, trust, clock);
     }
 
     /** Catalog calls go to these nodes and no others, so give them all. Nothing is sent yet. */
@@ -40,7 +41,12 @@ public final class Tallyhouse implements AutoCloseable {
 
     /** @param trust for the catalog and the store alike; see {@link Trust} */
     public static Tallyhouse connect(List<URI> urls, Timeouts timeouts, SSLContext trust) {
-        return new Tallyhouse(urls, timeouts, trust);
+        return connect(urls, timeouts, trust, InstantSource.system());
+    }
+
+    /** @param clock dates the store's requests, which are refused if it is over 15 minutes wrong */
+    public static Tallyhouse connect(List<URI> urls, Timeouts timeouts, SSLContext trust, InstantSource clock) {
+        return new Tallyhouse(urls, timeouts, trust, clock);
     }
 
     public Admin admin(String adminToken) {

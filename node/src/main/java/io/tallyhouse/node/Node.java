@@ -189,7 +189,7 @@ final class Node implements AutoCloseable {
                 metrics));
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
         Queries queries = new Queries(new QueryLedger(groups), objects, clock, settings);
-        NodeQueries sql = own(new NodeQueries(config, security));
+        NodeQueries sql = own(new NodeQueries(config, security, clock));
         own(cluster.attach(new NodeParts(store, queries::runningHere, metrics, config)));
         Backend backend = new Backend(
                 catalog,

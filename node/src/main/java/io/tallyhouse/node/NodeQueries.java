@@ -16,6 +16,7 @@ import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.transport.PemTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,13 +27,14 @@ final class NodeQueries implements AutoCloseable {
     private final Tallyhouse self;
     private final Optional<FlightPort> flight;
 
-    NodeQueries(NodeConfig config, Gateway.Security security) throws IOException {
+    NodeQueries(NodeConfig config, Gateway.Security security, InstantSource clock) throws IOException {
         this.config = config;
         this.security = security;
         this.self = Tallyhouse.connect(
                 List.of(config.self().url()),
                 Timeouts.DEFAULT,
-                Trust.of(config.tlsSources().flatMap(PemTls.Sources::authority)));
+                Trust.of(config.tlsSources().flatMap(PemTls.Sources::authority)),
+                clock);
         Optional<InetSocketAddress> address = config.flightListenAddress();
         this.flight = address.isPresent()
                 ? Optional.of(new FlightPort(

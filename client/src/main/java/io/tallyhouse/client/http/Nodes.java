@@ -7,6 +7,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,21 +24,27 @@ public final class Nodes implements AutoCloseable {
 
     private final HttpClient http;
     private final Timeouts timeouts;
+    private final InstantSource clock;
     private final Map<URI, Long> suspectsByProbeNanos = new ConcurrentHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private volatile boolean closed;
 
     public Nodes(Timeouts timeouts) {
-        this(timeouts, Trust.standard());
+        this(timeouts, Trust.standard(), InstantSource.system());
     }
 
-    public Nodes(Timeouts timeouts, SSLContext trust) {
+    public Nodes(Timeouts timeouts, SSLContext trust, InstantSource clock) {
+        this.clock = clock;
         this.timeouts = timeouts;
         this.http = HttpClient.newBuilder()
                 .sslContext(trust)
                 .version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(timeouts.failover().multipliedBy(4))
                 .build();
+    }
+
+    public InstantSource clock() {
+        return clock;
     }
 
     /** Returns a successful reply from one of {@code urls}, or throws a {@code RequestException}. */

@@ -133,7 +133,8 @@ public final class Storage {
                     keys.renewSoon();
                 }
                 Instant expiry = current.credentials().expiresAt();
-                if (refused.failure() != Failure.INVALID || Instant.now().isBefore(expiry)) {
+                if (refused.failure() != Failure.INVALID
+                        || nodes.clock().instant().isBefore(expiry)) {
                     throw refused;
                 }
                 if (renewed) {
@@ -162,7 +163,7 @@ public final class Storage {
                 endpoint -> {
                     URI object = URI.create(endpoint + route.path());
                     HttpRequest.Builder request = HttpRequest.newBuilder(object).method(method, body);
-                    current.sign(method, object, headers).forEach((name, values) -> {
+                    current.sign(method, object, headers, nodes.clock()).forEach((name, values) -> {
                         if (!name.equals("Host")) {
                             request.header(name, values.getFirst());
                         }

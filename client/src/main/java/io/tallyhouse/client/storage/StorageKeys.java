@@ -6,12 +6,15 @@ import io.tallyhouse.model.store.StorageCredentials;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 
 /** Vended credentials for one table's location, and the S3 fronts that take them. */
@@ -41,6 +44,10 @@ public record StorageKeys(StorageCredentials credentials, String region, List<UR
 
     /** The headers that sign a request, {@code Host} among them. */
     public Map<String, List<String>> sign(String method, URI object, Map<String, String> headers) {
+        return sign(method, object, headers, InstantSource.system());
+    }
+
+    Map<String, List<String>> sign(String method, URI object, Map<String, String> headers, InstantSource clock) {
         SdkHttpRequest.Builder request =
                 SdkHttpRequest.builder().method(SdkHttpMethod.fromValue(method)).uri(object);
         headers.forEach(request::putHeader);
@@ -49,6 +56,7 @@ public record StorageKeys(StorageCredentials credentials, String region, List<UR
                         .request(request.build())
                         .putProperty(AwsV4FamilyHttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(HttpSigner.SIGNING_CLOCK, clock.withZone(ZoneOffset.UTC))
                         .putProperty(AwsV4FamilyHttpSigner.DOUBLE_URL_ENCODE, false)
                         .putProperty(AwsV4FamilyHttpSigner.NORMALIZE_PATH, false)
                         .putProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, false))
