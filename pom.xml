@@ -18,6 +18,7 @@
 
   <modules>
     <module>model</module>
+    <module>data</module>
     <module>transport</module>
     <module>replication</module>
     <module>cluster</module>

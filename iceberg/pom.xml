@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-data</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-model</artifactId>
       <version>${project.version}</version>
     </dependency>

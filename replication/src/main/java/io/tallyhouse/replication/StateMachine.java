@@ -1,6 +1,7 @@
 package io.tallyhouse.replication;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 
 /** The logic of a group. All of its state is in the rows, so a replica can be rebuilt by copying them. */
 public interface StateMachine {
@@ -12,4 +13,12 @@ public interface StateMachine {
 
     /** Runs on any thread, beside commands and other queries. An exception fails only this query. */
     ByteString query(ByteString query, LogPosition position, Rows rows);
+
+    /**
+     * Runs like a command, before any other, when an operator has rebuilt the group from a copy that may lack
+     * acknowledged commands. Whatever the rows count must jump past all that those commands could have issued.
+     *
+     * @param gap from the last command that the copy holds until the rebuild, by the wall clock
+     */
+    default void rebuilt(Duration gap, LogPosition position, WritableRows rows) {}
 }

@@ -20,20 +20,22 @@ class LayeringTest {
     /** Every module may also use {@code model}. */
     private static final Map<String, List<String>> MAY_USE = Map.ofEntries(
             entry("model", List.of()),
+            entry("data", List.of()),
             entry("transport", List.of()),
             entry("replication", List.of("transport")),
             entry("cluster", List.of("transport", "replication")),
             entry("admission", List.of("transport", "replication")),
-            entry("catalog", List.of("replication")),
+            entry("catalog", List.of("data", "replication")),
             entry("store", List.of("admission", "transport", "cluster")),
-            entry("iceberg", List.of()),
-            entry("gateway", List.of("admission", "transport", "replication", "cluster", "catalog", "iceberg")),
-            entry("client", List.of()),
-            entry("worker", List.of("client")),
-            entry("query", List.of("client", "catalog")),
+            entry("iceberg", List.of("data")),
+            entry("gateway", List.of("data", "admission", "transport", "replication", "cluster", "catalog", "iceberg")),
+            entry("client", List.of("data")),
+            entry("worker", List.of("data", "client")),
+            entry("query", List.of("data", "client", "catalog")),
             entry(
                     "node",
                     List.of(
+                            "data",
                             "admission",
                             "transport",
                             "replication",
@@ -45,7 +47,7 @@ class LayeringTest {
                             "client",
                             "worker",
                             "query")),
-            entry("bench", List.of("transport", "replication", "cluster", "catalog", "client", "node")));
+            entry("bench", List.of("data", "transport", "replication", "cluster", "catalog", "client", "node")));
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
