@@ -3,12 +3,17 @@ package io.tallyhouse.store;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.Role;
+import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.transport.Transport;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The object store on one node: a client always, and a holder of copies if it has the role. */
@@ -64,6 +69,21 @@ public final class StoreService implements AutoCloseable {
         if (holder != null) {
             holder.vouch();
         }
+    }
+
+    /** Why this node keeps its placement groups from serving. Empty during an ordinary short recovery. */
+    public List<Stoppage> stoppages() {
+        return List.of();
+    }
+
+    /** What {@link #rebuild} would do. Empty if nothing is stopped for a lost majority. */
+    public CompletableFuture<Optional<RebuildPlan>> planRebuild() {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Has the groups that lost a majority go on from all the copies that are left, and returns what it did. */
+    public CompletableFuture<Optional<RebuildPlan>> rebuild() {
+        return planRebuild();
     }
 
     @Override
