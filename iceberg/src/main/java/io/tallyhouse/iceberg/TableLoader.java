@@ -3,16 +3,24 @@ package io.tallyhouse.iceberg;
 import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.TableState;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Loads tables for engines. */
 public final class TableLoader {
@@ -33,21 +41,47 @@ public final class TableLoader {
 
     /** Holds and renders the current snapshot. */
     public Listing load(TableRef table) {
-        TableDescription description = catalog.pins().hold(table, OptionalLong.empty());
+        return render(table.id(), hold(table));
+    }
+
+    private TableDescription hold(TableRef table) {
+        return catalog.pins().hold(table, OptionalLong.empty());
+    }
+
+    private Listing render(TableId table, TableDescription description) {
         long snapshotId = description.getHead().getSnapshotId();
         if (snapshotId == 0) {
-            return listings.of(table.id(), description);
+            return listings.of(table, description);
         }
-        CompletableFuture<Void> rendered = lists.prepare(table.id(), description.getDefinition(), snapshotId);
-        Listing listing = listings.of(table.id(), description);
+        CompletableFuture<Void> rendered = lists.prepare(table, description.getDefinition(), snapshotId);
+        Listing listing = listings.of(table, description);
         rendered.completeOnTimeout(null, RENDERING_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         return listing;
     }
 
-    /** The reply to a change that has been applied. */
-    public Listing afterChange(TableId table) {
-        return Refusals.afterChange(() -> loadEvenIfDropped(TableRef.byId(table)));
+    /** The reply to a create: the table as it began, whatever has become of it before a resend. */
+    public Listing afterCreate(TableId table) {
+        return Refusals.afterChange(() -> {
+            TableRef ref = TableRef.byId(table);
+            Definition present = unlessGone(() -> hold(ref))
+                    .orElseGet(() -> catalog.tables().describe(ref))
+                    .getDefinition();
+            return withoutSnapshots(
+                    table,
+                    present.getVersion() == 1
+                            ? present
+                            : unlessGone(() -> catalog.tables().definition(table, 1))
+                                    .orElse(present));
+        });
+    }
+
+    /** The reply to a commit that has been applied. A table that was dropped since shows only what is still held. */
+    public Listing afterCommit(TableId table, List<RequestKey> keys) {
+        return Refusals.afterChange(() -> unlessGone(() -> hold(TableRef.byId(table)))
+                .filter(now -> now.getHead().getState() != TableState.DROPPED)
+                .flatMap(now -> unlessGone(() -> render(table, now)))
+                .orElseGet(() -> dropped(table, keys)));
     }
 
     /** The bytes are shared, and must not be changed. */
@@ -55,14 +89,29 @@ public final class TableLoader {
         return encoded.of(listing);
     }
 
-    private Listing loadEvenIfDropped(TableRef table) {
+    private Listing dropped(TableId table, List<RequestKey> keys) {
+        TableDescription last = catalog.tables().describe(TableRef.byId(table));
+        long snapshotId = catalog.commits()
+                .firstAnswer(table, keys)
+                .map(CommitResult::getSnapshotId)
+                .orElse(last.getHead().getSnapshotId());
+        TableVersion version = new TableVersion(snapshotId, last.getDefinition().getVersion(), snapshotId);
+        return unlessGone(() -> listings.of(table, version, last.getDefinition(), List.of()))
+                .orElseGet(() -> withoutSnapshots(table, last.getDefinition()));
+    }
+
+    private Listing withoutSnapshots(TableId table, Definition definition) {
+        return listings.of(table, new TableVersion(0, definition.getVersion(), 0), definition, List.of());
+    }
+
+    private static <T> Optional<T> unlessGone(Supplier<T> read) {
         try {
-            return load(table);
+            return Optional.of(read.get());
         } catch (RequestException failure) {
             if (!Refusals.isGone(failure)) {
                 throw failure;
             }
-            return listings.of(table.id(), catalog.tables().describe(table));
+            return Optional.empty();
         }
     }
 }

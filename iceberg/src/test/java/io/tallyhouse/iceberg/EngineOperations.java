@@ -62,7 +62,7 @@ final class EngineOperations implements TableOperations {
         String json = UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates));
         lastRequest = CommitRequest.of(UpdateTableRequestParser.fromJson(json), Optional.empty());
         node.committer().commit(table, lastRequest);
-        current = parse(node.loader().afterChange(table.id()));
+        current = parse(node.loader().afterCommit(table.id(), List.of()));
     }
 
     @Override

@@ -45,8 +45,10 @@ public final class HomeMachine implements StateMachine {
     private static HomeReply run(HomeCommand command, LogPosition position, WritableRows rows) {
         int tenant = command.getTenant();
         return switch (command.getActionCase()) {
-            case REGISTER -> RegistryRows.register(command.getRegister(), rows);
-            case REPLACE_SECRET -> RegistryRows.replaceSecret(command.getReplaceSecret(), rows);
+            case REGISTER ->
+                KeyRows.remember(command, RegistryRows.register(command.getRegister(), rows), position, rows);
+            case REPLACE_SECRET ->
+                KeyRows.remember(command, RegistryRows.replaceSecret(command.getReplaceSecret(), rows), position, rows);
             case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);
             case START_DELETION -> RegistryRows.startDeletion(command.getStartDeletion(), position, rows);
             case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
@@ -63,7 +65,8 @@ public final class HomeMachine implements StateMachine {
             case AUDIT -> AuditRows.write(command, position, rows);
             case SET_RETENTION -> AccountRows.setRetention(command, position, rows);
             case ERASE -> AccountRows.erase(tenant, rows);
-            case ALLOCATE -> AccountRows.allocate(tenant, command.getAllocate(), rows);
+            case ALLOCATE ->
+                KeyRows.remember(command, AccountRows.allocate(tenant, command.getAllocate(), rows), position, rows);
             case CREATE_NAMESPACE ->
                 changeNamespace(command, "create", command.getCreateNamespace(), NamespaceRows::create, position, rows);
             case UPDATE_NAMESPACE ->

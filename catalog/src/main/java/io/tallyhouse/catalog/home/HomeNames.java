@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.home.proto.NameLookup;
 import io.tallyhouse.catalog.home.proto.NameRow;
 import io.tallyhouse.catalog.table.TableLifecycle;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -72,7 +73,7 @@ final class HomeNames implements Names {
             Function<TableId, DefinitionChange> definition,
             Optional<RequestKey> key) {
         return changes.run(tenant, reservation(tenant, kind, null, name, key), _ -> {
-            TableId table = allocate(tenant);
+            TableId table = allocate(tenant, HomeCommand.newBuilder().setTenant(tenant.id()));
             DefinitionChange first = definition.apply(table);
             return new Step(
                     table,
@@ -82,12 +83,24 @@ final class HomeNames implements Names {
     }
 
     @Override
-    public TableId stage(Tenant tenant, TableName intended, Function<TableId, DefinitionChange> definition) {
-        changes.rehearse(tenant, reservation(tenant, Kind.TABLE, null, intended, Optional.empty()));
-        TableId table = allocate(tenant);
+    public TableId stage(
+            Tenant tenant,
+            TableName intended,
+            Function<TableId, DefinitionChange> definition,
+            Optional<RequestKey> key) {
+        HomeCommand.Builder reservation = reservation(tenant, Kind.TABLE, null, intended, key);
+        changes.rehearse(tenant, reservation);
+        TableId table = allocate(tenant, reservation.clearReserve());
         DefinitionChange first = definition.apply(table);
         long deadlineMs = lifecycle.naming(table).logTimeMs() + Settler.STEP_DEADLINE.toMillis();
-        lifecycle.create(table, Optional.empty(), false, first, deadlineMs);
+        try {
+            lifecycle.create(table, Optional.empty(), false, first, deadlineMs);
+        } catch (RequestException refusal) {
+            // Every copy of a keyed request gets the same id, and another may have come this far.
+            if (key.isEmpty() || refusal.failure() != Failure.CONFLICT) {
+                throw refusal;
+            }
+        }
         return table;
     }
 
@@ -159,15 +172,13 @@ final class HomeNames implements Names {
     }
 
     /** A new id, on a shard that knows the tenant's retention before the table can expire anything. */
-    private TableId allocate(Tenant tenant) {
+    private TableId allocate(Tenant tenant, HomeCommand.Builder command) {
         return NameChanges.changingNothing(() -> {
             HomeReply reply = shards.propose(
                     tenant.homeShard(),
-                    HomeCommand.newBuilder()
-                            .setTenant(tenant.id())
-                            .setAllocate(Allocation.newBuilder()
-                                    .addAllShards(clusterShards.get())
-                                    .setMaxTables(maxTables.applyAsLong(tenant.id()))));
+                    command.setAllocate(Allocation.newBuilder()
+                            .addAllShards(clusterShards.get())
+                            .setMaxTables(maxTables.applyAsLong(tenant.id()))));
             TableId table = Settler.table(tenant.id(), reply.getTable());
             Account account = reply.getAccount();
             if (account.getRetentionVersion() > 0) {

@@ -47,7 +47,11 @@ public interface Names {
             Optional<RequestKey> key);
 
     /** Creates a table with no name. The one that it is meant to get must be free now, but is not reserved. */
-    TableId stage(Tenant tenant, TableName intended, Function<TableId, DefinitionChange> definition);
+    TableId stage(
+            Tenant tenant,
+            TableName intended,
+            Function<TableId, DefinitionChange> definition,
+            Optional<RequestKey> key);
 
     /** Gives a staged table its first name. */
     void publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key);

@@ -13,8 +13,10 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Retention;
 import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -39,7 +41,7 @@ public final class Tenants {
         this.random = random;
     }
 
-    /** Only the secret's hash is kept. A resend with the same secret gets the first answer. */
+    /** Only the secret's hash is kept. A resend with the same secret gets the first answer while that holds. */
     public Client create(String name, String secret) {
         NameRules.checkShortName("a tenant's", name);
         List<Integer> homes = clusterShards.get();
@@ -50,13 +52,13 @@ public final class Tenants {
                 .setName(name)
                 .setHomeShard(homes.get(random.nextInt(homes.size())))
                 .setSecretSha256(Credentials.hash(secret));
-        return enrol(toRegistry(HomeCommand.newBuilder().setRegister(wanted)));
+        return enrol(toRegistry(settingSecret(wanted).setRegister(wanted)));
     }
 
     /** Sets the secret of the first credential, with no overlap. */
     public Client replaceSecret(String name, String secret) {
         Registration.Builder wanted = Registration.newBuilder().setName(name).setSecretSha256(Credentials.hash(secret));
-        return enrol(toRegistry(HomeCommand.newBuilder().setReplaceSecret(wanted)));
+        return enrol(toRegistry(settingSecret(wanted).setReplaceSecret(wanted)));
     }
 
     /** The same answer for an unknown client as for a wrong secret. */
@@ -163,6 +165,12 @@ public final class Tenants {
                         .map(secret ->
                                 new Client(tenant, name, TenantRole.named(credential.getRole()), secret.getSerial())))
                 .findFirst();
+    }
+
+    /** The secret's hash serves as the request's key, so that a resend undoes no later replacement or deletion. */
+    private static HomeCommand.Builder settingSecret(Registration.Builder wanted) {
+        String hash = HexFormat.of().formatHex(wanted.getSecretSha256().toByteArray());
+        return HomeCommand.newBuilder().setKey(RequestKey.newBuilder().setKey(wanted.getName() + " " + hash));
     }
 
     private Client enrol(Registration registered) {

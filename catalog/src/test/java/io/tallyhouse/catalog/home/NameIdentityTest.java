@@ -127,7 +127,7 @@ class NameIdentityTest {
 
     @Test
     void aStagedTableIsNamedOnceAndOnlyByItsTenant() {
-        TableId staged = cluster.names.stage(tenant, name("t"), _ -> definition(1));
+        TableId staged = cluster.names.stage(tenant, name("t"), _ -> definition(1), NO_KEY);
         Tenant other = cluster.newTenant("other");
         assertThat(cluster.list()).isEmpty();
 

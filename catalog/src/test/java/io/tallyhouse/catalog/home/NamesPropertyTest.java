@@ -72,6 +72,8 @@ class NamesPropertyTest {
     @MethodSource("seeds")
     void everyAnswerAgreesWithTheModel(int seed) {
         random = new Random(seed);
+        // The key of the request that made the tenant goes first.
+        cluster.sweepAfter(Duration.ofHours(2));
         long rowsAtStart = cluster.homeRows();
         for (int step = 0; step < STEPS; step++) {
             int dice = random.nextInt(20);
@@ -216,7 +218,8 @@ class NamesPropertyTest {
 
     private void stageIfDue(Request request) {
         if (request.change instanceof Create create && create.staged() && request.staged == null) {
-            request.staged = cluster.names.stage(cluster.tenant, create.name(), table -> define(table, create));
+            request.staged = cluster.names.stage(
+                    cluster.tenant, create.name(), table -> define(table, create), Optional.empty());
         }
     }
 

@@ -71,7 +71,7 @@ class TenantsTest {
         assertThat(tenants.isCurrent(old)).isFalse();
         assertThat(tenants.isCurrent(current)).isTrue();
         assertThat(tenants.authenticate(old.id(), "one")).isEmpty();
-        assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("globex", "one"));
+        assertFails(Failure.CONFLICT, () -> tenants.create("globex", "one"));
     }
 
     @Test
@@ -108,7 +108,7 @@ class TenantsTest {
         assertThat(tenants.status("acme").state())
                 .as("while its table has rows")
                 .isEqualTo("deleting");
-        assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("acme", "new"));
+        assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("acme", "early"));
 
         cluster.collect();
         cluster.sweepAfter(Duration.ofSeconds(10));

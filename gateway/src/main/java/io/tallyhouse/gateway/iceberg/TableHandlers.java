@@ -22,6 +22,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
@@ -48,9 +49,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Function<TableId, DefinitionChange> definition = id -> NewTables.first(id, body);
         Instant now = backend.clock().instant();
         TableId table = staged
-                ? names().stage(request.tenant(), name, definition)
+                ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
-        Listing listing = iceberg.loader().afterChange(table);
+        Listing listing = iceberg.loader().afterCreate(table);
         return reply(iceberg.loader().metadataJson(listing), access(request.client(), listing, !staged, now));
     }
 
@@ -85,7 +86,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         TableId table =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
-        Listing listing = iceberg.loader().afterChange(table);
+        Listing listing = iceberg.loader().afterCommit(table, commit.keys());
         return reply(
                 iceberg.loader().metadataJson(listing),
                 Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
@@ -135,9 +136,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         try {
             names().publish(request.tenant(), table, request.tableName(), request.requestKey());
         } catch (RequestException refusal) {
-            boolean namedAlready = Refusals.isFinal(refusal)
-                    && backend.catalog().tables().head(TableRef.byId(table)).hasName();
-            if (!namedAlready) {
+            if (!Refusals.isFinal(refusal) || !wasEverNamed(table)) {
                 throw refusal.failure() == Failure.ALREADY_EXISTS
                                 && refusal.getMessage().startsWith("Table")
                         ? Failure.ALREADY_EXISTS.because("Requirement failed: table already exists")
@@ -145,6 +144,12 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
             }
         }
         return table;
+    }
+
+    /** Naming and dropping each raise the version, so one that lapsed unnamed is at 1. */
+    private boolean wasEverNamed(TableId table) {
+        Head head = backend.catalog().tables().head(TableRef.byId(table));
+        return head.hasName() || head.getNameVersion() > 1;
     }
 
     /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */

@@ -42,10 +42,18 @@ record ViewHandlers(Names names, Views views) {
 
     Response commit(Request request) {
         UpdateTableRequest update = Bodies.update(request);
-        return afterChange(names.onTable(request.tenant(), Kind.VIEW, request.tableName(), view -> {
-            views.commit(view, update, request.requestKey());
-            return view.id();
-        }));
+        try {
+            return afterChange(names.onTable(request.tenant(), Kind.VIEW, request.tableName(), view -> {
+                views.commit(view, update, request.requestKey());
+                return view.id();
+            }));
+        } catch (RequestException refusal) {
+            // The view may have lost the name since an earlier copy of this request landed.
+            return afterChange(Views.uuidIn(update)
+                    .flatMap(request.tenant()::tableWithUuid)
+                    .filter(view -> Refusals.isFinal(refusal) && views.wasApplied(view, request.requestKey()))
+                    .orElseThrow(() -> refusal));
+        }
     }
 
     private Response afterChange(TableId view) {

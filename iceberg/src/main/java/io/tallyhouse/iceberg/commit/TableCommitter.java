@@ -83,7 +83,11 @@ public final class TableCommitter {
             Listing head = listings.of(table.id(), now);
             Translation.Result result = new Translation(head, request, store, layouts, lists).run(share);
             Commit commit = result.commit();
-            if (commit.getSnapshotsCount() > 0 || commit.hasDefinitionChange() || commit.getRaiseFloorTo() > 0) {
+            // A key is kept even if nothing changes, or its resend could undo a later change.
+            if (commit.getSnapshotsCount() > 0
+                    || commit.hasDefinitionChange()
+                    || commit.getRaiseFloorTo() > 0
+                    || commit.getKeysCount() > 0) {
                 holdForCleanUp(table.id(), result.expired());
                 lists.commitAndRender(table, head, commit);
             }

@@ -21,6 +21,7 @@ import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.UpdateRequirement.AssertViewUUID;
 import org.apache.iceberg.rest.requests.CreateViewRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.view.ViewMetadata;
@@ -65,7 +66,7 @@ public final class Views {
         List<RequestKey> keys = key.stream().toList();
         for (int attempt = 1; ; attempt++) {
             Definition definition = catalog.tables().describe(view).getDefinition();
-            if (catalog.commits().firstAnswer(view.id(), keys).isPresent()) {
+            if (wasApplied(view.id(), key)) {
                 return;
             }
             ViewMetadata next = updated(view.id(), definition, request);
@@ -86,6 +87,19 @@ public final class Views {
                 }
             }
         }
+    }
+
+    public boolean wasApplied(TableId view, Optional<RequestKey> key) {
+        return catalog.commits().firstAnswer(view, key.stream().toList()).isPresent();
+    }
+
+    /** The UUID of the view that the client means, if it says. */
+    public static Optional<String> uuidIn(UpdateTableRequest request) {
+        return request.requirements().stream()
+                .filter(AssertViewUUID.class::isInstance)
+                .map(AssertViewUUID.class::cast)
+                .map(AssertViewUUID::uuid)
+                .findFirst();
     }
 
     private static ViewMetadata updated(TableId view, Definition definition, UpdateTableRequest request) {

@@ -1,0 +1,203 @@
+package io.tallyhouse.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.FormatMethod;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.RawHttp;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A keyed request is sent again after what it made has been changed, renamed or dropped. */
+class ResendsIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String TABLES = "/namespaces/app/tables";
+    private static final String VIEWS = "/namespaces/app/views";
+    private static final String SCHEMA = SchemaParser.toJson(Events.SCHEMA);
+    private static final TableIdentifier NAME = TableIdentifier.of("app", "t");
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1);
+
+    private final Tenant tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
+
+    private record Keyed(URI url, String token, String body, String key) {
+        HttpResponse<String> send() throws Exception {
+            return RawHttp.send(
+                    "POST",
+                    url,
+                    Map.of(
+                            "Authorization",
+                            List.of("Bearer " + token),
+                            "Content-Type",
+                            List.of("application/json"),
+                            "Idempotency-Key",
+                            List.of(key)),
+                    body);
+        }
+
+        JsonNode answer() throws Exception {
+            HttpResponse<String> reply = send();
+            assertThat(reply.statusCode()).as(reply.body()).isBetween(200, 204);
+            return JSON.readTree(reply.body());
+        }
+    }
+
+    @Test
+    void aCreateGetsItsFirstAnswerAfterCommitsARenameADropAndAnotherCreate() throws Exception {
+        Keyed create = post(TABLES, "{'name':'t','schema':%s}", SCHEMA);
+        JsonNode first = create.answer();
+
+        tenant.table(NAME).append(Events.rows(1));
+        tenant.table(NAME).updateProperties(change -> change.set("owner", "ann"));
+        assertSameTable(create.answer(), first);
+        tenant.renameTable(NAME, TableIdentifier.of("app", "u"));
+        assertSameTable(create.answer(), first);
+        tenant.table(TableIdentifier.of("app", "u")).append(Events.rows(2));
+        tenant.dropTable(TableIdentifier.of("app", "u"));
+        assertSameTable(create.answer(), first);
+        assertThat(tenant.tables(Events.NAMESPACE)).isEmpty();
+        Events.create(tenant, "t");
+        assertSameTable(create.answer(), first);
+    }
+
+    @Test
+    void anEnginesCommitGetsItsFirstAnswerAfterLaterCommitsAndADrop() throws Exception {
+        Table table = Events.create(tenant, "t");
+        table.append(Events.rows(1));
+        Keyed commit = setOwner(table, "ann");
+        JsonNode first = commit.answer();
+
+        table.append(Events.rows(2));
+        tenant.dropTable(NAME);
+
+        assertSameTable(commit.answer(), first);
+    }
+
+    @Test
+    void aCommitThatChangedNothingUndoesNoLaterOne() throws Exception {
+        Table table = Events.create(tenant, "t");
+        setOwner(table, "ann").answer();
+        Keyed idle = setOwner(table, "ann");
+        idle.answer();
+        setOwner(table, "bob").answer();
+
+        idle.answer();
+        assertThat(table.load().properties()).containsEntry("owner", "bob");
+        tenant.dropTable(NAME);
+        idle.answer();
+    }
+
+    @Test
+    void bothStepsOfAStagedCreateGetTheirFirstAnswers() throws Exception {
+        Keyed stage = post(TABLES, "{'name':'t','stage-create':true,'schema':%s}", SCHEMA);
+        JsonNode staged = stage.answer();
+        assertSameTable(stage.answer(), staged);
+        Keyed complete = post(
+                TABLES + "/t",
+                "{'requirements':[{'type':'assert-create'}],'updates':[{'action':'assign-uuid','uuid':%s}]}",
+                staged.at("/metadata/table-uuid"));
+        JsonNode completed = complete.answer();
+
+        tenant.table(NAME).append(Events.rows(1));
+        assertSameTable(stage.answer(), staged);
+        tenant.dropTable(NAME);
+
+        assertSameTable(complete.answer(), completed);
+        new Keyed(complete.url(), complete.token(), complete.body(), "a key that the first copy lacked").answer();
+        assertThat(tenant.tables(Events.NAMESPACE)).isEmpty();
+    }
+
+    @Test
+    void aViewsCreateAndChangeAreAnsweredAfterARenameAndADrop() throws Exception {
+        Keyed create = post(
+                VIEWS,
+                "{'name':'v','schema':%s,'properties':{},'view-version':{'version-id':1,'timestamp-ms':1,'schema-id':0,'summary':{},'default-namespace':['app'],'representations':[{'type':'sql','sql':'SELECT 1','dialect':'ansi'}]}}",
+                SCHEMA);
+        JsonNode uuid = create.answer().at("/metadata/view-uuid");
+        Keyed change = post(
+                VIEWS + "/v",
+                "{'requirements':[{'type':'assert-view-uuid','uuid':%s}],'updates':[{'action':'set-properties','updates':{'owner':'ann'}}]}",
+                uuid);
+        JsonNode changed = change.answer();
+
+        post(
+                        "/views/rename",
+                        "{'source':{'namespace':['app'],'name':'v'},'destination':{'namespace':['app'],'name':'w'}}")
+                .answer();
+        assertSameTable(change.answer(), changed);
+        assertThat(RawHttp.send("DELETE", url(VIEWS + "/w"), tenant.token(), "").statusCode())
+                .isEqualTo(204);
+        assertSameTable(change.answer(), changed);
+        assertThat(create.answer().at("/metadata/view-uuid")).isEqualTo(uuid);
+    }
+
+    @Test
+    void aTenantsCreateAndNewSecretUndoNoLaterSecretOrDeletion() throws Exception {
+        Keyed create = asOperator("", "{\"name\":\"resent\"}");
+        assertThat(create.answer()).isEqualTo(create.answer());
+        Keyed replace = asOperator("/resent/secret", "");
+        assertThat(replace.answer()).isEqualTo(replace.answer());
+
+        TenantCredentials newest = CLUSTER.admin().replaceSecret("resent");
+        assertThat(replace.send().statusCode()).isEqualTo(409);
+        assertThat(CLUSTER.client().tenant(newest).namespaces(Namespace.empty()))
+                .isEmpty();
+
+        CLUSTER.admin().deleteTenant("resent");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> CLUSTER.admin().tenant("resent").isEmpty());
+        assertThat(create.send().statusCode()).isEqualTo(409);
+        assertThat(CLUSTER.admin().tenant("resent")).isEmpty();
+    }
+
+    private Keyed setOwner(Table table, String owner) {
+        return post(
+                TABLES + "/t",
+                "{'requirements':[{'type':'assert-table-uuid','uuid':'%s'}],'updates':[{'action':'set-properties','updates':{'owner':'%s'}}]}",
+                table.uuid(),
+                owner);
+    }
+
+    @FormatMethod
+    private Keyed post(String path, String json, Object... values) {
+        return new Keyed(
+                url(path),
+                tenant.token(),
+                String.format(json, values).replace('\'', '"'),
+                UUID.randomUUID().toString());
+    }
+
+    private static Keyed asOperator(String path, String body) {
+        return new Keyed(
+                CLUSTER.nodes().getFirst().url().resolve("/admin/v1/tenants" + path),
+                CLUSTER.adminToken(),
+                body,
+                UUID.randomUUID().toString());
+    }
+
+    private URI url(String path) {
+        return CLUSTER.nodes().getFirst().url().resolve("/v1/" + tenant.name() + path);
+    }
+
+    /** Credentials are issued afresh. */
+    private static void assertSameTable(JsonNode resent, JsonNode first) {
+        assertThat(resent.get("metadata")).isEqualTo(first.get("metadata"));
+        assertThat(resent.get("metadata-location")).isEqualTo(first.get("metadata-location"));
+    }
+}
