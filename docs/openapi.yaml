@@ -1811,6 +1811,7 @@ components:
         expires-at-ms: {type: integer}
         max-lease-seconds: {type: integer}
         schema: {type: object, description: 'The table''s when its head was pinned, or else the snapshot''s own'}
+        name-history: {type: string, description: 'The names that its columns have had, in a form that only Tallyhouse reads'}
         partition-spec: {type: object}
         location: {type: string}
         properties: {type: object, additionalProperties: {type: string}}

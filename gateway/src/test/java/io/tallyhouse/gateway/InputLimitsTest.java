@@ -5,6 +5,7 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -54,13 +55,20 @@ class InputLimitsTest {
     /** Ten names on each of ten levels are ten billion full names. */
     @Test
     void aNameMappingThatMultipliesIsRefused() {
-        String level = "[{'field-id':1,'names':['a','b','c','d','e','f','g','h','i','j'],'fields':".replace("'", "\\'");
-        String request =
-                "{'name':'t','schema':" + struct(1) + ",'properties':{'schema.name-mapping.default':'%s[]%s'}}";
+        String names = "{'field-id':%d,'names':['a','b','c','d','e','f','g','h','i','j'],'fields':".replace("'", "\\'");
+        IntFunction<String> request = depth -> {
+            String schema = "'long'";
+            String mapping = "[]";
+            for (int id = depth; id > 0; id--) {
+                schema = within("a", id, schema);
+                mapping = "[" + names.formatted(id) + mapping + "}]";
+            }
+            return "{'name':'t','schema':%s,'properties':{'schema.name-mapping.default':'%s'}}"
+                    .formatted(schema, mapping);
+        };
 
-        caller.post(TABLES, request.formatted(level.repeat(10), "}]".repeat(10)))
-                .refused(400, "mapping is too large");
-        caller.post(TABLES, request.formatted(level.repeat(3), "}]".repeat(3))).ok();
+        caller.post(TABLES, request.apply(10)).refused(400, "mapping is too large");
+        caller.post(TABLES, request.apply(3)).ok();
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.Mappings;
 import io.tallyhouse.iceberg.metadata.Parts;
 import io.tallyhouse.iceberg.plan.ScanPlanner;
 import io.tallyhouse.iceberg.render.ManifestLists;
@@ -30,10 +31,10 @@ public final class IcebergService {
         long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
         long cacheBytes = historyBytes / 4;
         Parts parts = new Parts(catalog.tables(), cacheBytes / 2);
-        Layouts layouts = new Layouts(parts, cacheBytes / 2);
+        Layouts layouts = new Layouts(parts, cacheBytes / 4);
         Histories histories =
                 new Histories(catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
-        Listings listings = new Listings(parts, histories);
+        Listings listings = new Listings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
         Renderings renderings = new Renderings(catalog, store);
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));

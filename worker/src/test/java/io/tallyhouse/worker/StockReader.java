@@ -1,5 +1,6 @@
 package io.tallyhouse.worker;
 
+import io.tallyhouse.data.columns.NameMappings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -16,7 +17,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.GenericDeleteFilter;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
@@ -57,7 +57,8 @@ public record StockReader(ObjectStore store, TableId table, TableLayout layout, 
         Schema schema = new Schema(columns);
         GenericDeleteFilter filter =
                 new GenericDeleteFilter(io, new BaseFileScanTask(file, deletes, "", "", null), schema, schema);
-        String mapping = layout.definition().getPropertiesOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "[]");
+        String mapping =
+                NameMappings.of(layout.schema(), layout.definition().getNames()).orElseThrow();
         try (CloseableIterable<Record> records = filter.filter(Parquet.read(io.newInputFile(file.location()))
                 .project(schema)
                 .withNameMapping(NameMappingParser.fromJson(mapping))

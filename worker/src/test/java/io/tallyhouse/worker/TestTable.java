@@ -4,6 +4,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
 import com.google.common.collect.Lists;
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
@@ -144,6 +145,7 @@ public final class TestTable {
                 definition -> definition
                         .setCurrentSchemaId(next.schemaId())
                         .addSchemaIds(next.schemaId())
+                        .setNames(NameHistories.moved(definition.getNames(), pastSchemas.getFirst(), next))
                         .setLastColumnId(Math.max(definition.getLastColumnId(), next.highestFieldId())),
                 Definitions.part(next));
     }

@@ -37,6 +37,7 @@ final class Committer implements Commits {
     private final ShardClient shards;
     private final StoreChecks store;
     private final Rechecks rechecks;
+    private final ReusedNames reusedNames;
     private final Tables tables;
     private final Pins pins;
     private final RandomGenerator random;
@@ -52,6 +53,7 @@ final class Committer implements Commits {
         this.shards = shards;
         this.store = store;
         this.rechecks = new Rechecks(shards, store);
+        this.reusedNames = new ReusedNames(tables, store);
         this.tables = tables;
         this.pins = pins;
         this.random = random;
@@ -68,7 +70,7 @@ final class Committer implements Commits {
         CommitPlan plan = new CommitPlan(commit, false);
         plan.acceptKnownUploads();
         List<FileChanges> parts = plan.parts();
-        if (parts.size() > 1 || !plan.uncheckedFiles().isEmpty()) {
+        if (parts.size() > 1 || !plan.uncheckedFiles().isEmpty() || reusedNames.areKnownIn(table.id())) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         TableCommand.Land.Builder land =
@@ -158,6 +160,9 @@ final class Committer implements Commits {
         }
         store.completeFiles(table, plan.uncheckedFiles());
         TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
+        if (!revived) {
+            land.getHeaderBuilder().setNamesCheckedVersion(reusedNames.check(table, commit, checkedAtIndex != 0));
+        }
         List<FileChanges> parts = plan.parts();
         if (parts.size() == 1) {
             return land.setChanges(parts.getFirst()).build();

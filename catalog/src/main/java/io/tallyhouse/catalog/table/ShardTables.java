@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Definition;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
@@ -28,9 +30,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 
 /** Reads tables from their shards. */
 final class ShardTables implements Tables {
@@ -65,13 +72,20 @@ final class ShardTables implements Tables {
     }
 
     @Override
-    public SequencedMap<String, Integer> columnNames(TableId table) {
-        SequencedMap<String, Integer> ids = new LinkedHashMap<>();
+    public NameHistory names(TableId table, Definition definition) {
+        if (definition.hasNames() || definition.getSchemaIdsCount() == 0) {
+            return definition.getNames();
+        }
+        SortedMap<Integer, Schema> listed = new TreeMap<>();
+        parts(table, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList())
+                .forEach(part -> listed.put(part.getId(), SchemaParser.fromJson(part.getJson())));
+        Map<String, Integer> topLevel = new LinkedHashMap<>();
         shards.read(query(target(table)).setColumnNames(Nothing.getDefaultInstance()))
                 .getColumnNames()
                 .getColumnsList()
-                .forEach(column -> ids.put(column.getName(), column.getId()));
-        return ids;
+                .forEach(column -> topLevel.put(column.getName(), column.getId()));
+        Schema present = Objects.requireNonNull(listed.get(definition.getCurrentSchemaId()));
+        return NameHistories.recovered(definition, present, List.copyOf(listed.values()), topLevel);
     }
 
     @Override
@@ -99,7 +113,9 @@ final class ShardTables implements Tables {
             return cached;
         }
         TableReply reply = shards.read(query(target(table)).setLayout(Nothing.getDefaultInstance()));
-        TableLayout fresh = TableLayout.parse(reply.getDefinition(), reply.getPartsList());
+        Definition definition = reply.getDefinition();
+        TableLayout fresh = TableLayout.parse(
+                definition.toBuilder().setNames(names(table, definition)).build(), reply.getPartsList());
         layouts.asMap()
                 .merge(
                         table,

@@ -2,6 +2,8 @@ package io.tallyhouse.catalog.table;
 
 import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -10,12 +12,16 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
 
 /** The part of a commit that needs I/O, and so is made before the log: are its files safely stored? */
 record StoreChecks(ObjectStore store) {
     private static final int KEYS_PER_CALL = 1_000;
+    private static final int FOOTERS_AT_ONCE = 8;
 
     /** Gives each file the write id and time that the store reports. */
     void completeFiles(TableId table, List<Addition.Builder> files) {
@@ -46,6 +52,19 @@ record StoreChecks(ObjectStore store) {
                             .formatted(batch.get(index).getPath()));
                 }
             }
+        }
+    }
+
+    /** Passes the columns of each file whose footer can be decoded, with its location. */
+    void readColumns(TableId table, List<String> paths, BiConsumer<StoredColumn, String> each) {
+        for (List<String> batch : Lists.partition(paths, KEYS_PER_CALL)) {
+            Iterator<String> path = batch.iterator();
+            find(table, batch).stream()
+                    .gather(Gatherers.mapConcurrent(FOOTERS_AT_ONCE, object -> Footers.columns(store, object)))
+                    .forEachOrdered(found -> {
+                        String location = TablePaths.uri(table, path.next());
+                        found.ifPresent(columns -> each.accept(columns, location));
+                    });
         }
     }
 

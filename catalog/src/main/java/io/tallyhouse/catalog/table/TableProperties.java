@@ -30,7 +30,8 @@ final class TableProperties {
 
     static TableOptions options(DefinitionChange change) {
         Definition next = change.getNext();
-        if (next.getSerializedSize() > MAX_DEFINITION_BYTES || next.getTagsCount() > MAX_TAGS) {
+        if (next.getSerializedSize() - next.getNames().getSerializedSize() > MAX_DEFINITION_BYTES
+                || next.getTagsCount() > MAX_TAGS) {
             throw Failure.TOO_LARGE.because("a table has at most 1 MB of properties and " + MAX_TAGS + " tags");
         }
         Map<String, String> properties = next.getPropertiesMap();
@@ -46,11 +47,6 @@ final class TableProperties {
                 Schema schema = SchemaParser.fromJson(part.getJson());
                 options.addAllMeasuredColumns(
                         TableLayout.measuredColumns(schema).keySet());
-                schema.columns()
-                        .forEach(column -> options.getColumnNamesBuilder()
-                                .addColumnsBuilder()
-                                .setName(column.name())
-                                .setId(column.fieldId()));
             }
         }
         return options.build();

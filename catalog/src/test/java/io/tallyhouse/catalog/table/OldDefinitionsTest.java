@@ -18,7 +18,6 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoredObject;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -44,8 +43,6 @@ class OldDefinitionsTest {
 
         assertThat(schemas()).hasSize(21).contains(0, 181, 200);
         assertThat(table.memory.rowsOf(table.id)).isEqualTo(rows);
-        assertThat(table.catalog.tables().columnNames(table.id))
-                .containsAllEntriesOf(Map.of("amount", 2, "extra1", 3, "extra200", 202));
     }
 
     @Test

@@ -71,7 +71,8 @@ public record FileListing(Tables tables, Paging paging) {
                 .addAllFiles(page.getFilesList())
                 .setNextPageToken(nextToken)
                 .setTableUuid(table.toString())
-                .setSchemaJson(SchemaParser.toJson(layout.schema()));
+                .setSchemaJson(SchemaParser.toJson(layout.schema()))
+                .setNames(layout.definition().getNames());
         layout.specs().values().forEach(spec -> reply.addSpecJson(PartitionSpecParser.toJson(spec)));
         return Response.of(200, FilePages.MEDIA_TYPE, reply.build().toByteArray());
     }

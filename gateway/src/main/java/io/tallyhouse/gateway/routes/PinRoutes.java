@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -18,6 +19,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
 import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 
 /** A tenant's pins. */
@@ -129,8 +132,15 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
         Tables tables = backend.catalog().tables();
         TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
         ObjectNode layout = Json.object().put("location", table.location());
-        layout.putRawValue(
-                "schema", new RawValue(SchemaParser.toJson(TableRoutes.schema(tables, table, pin.getSchemaId(), now))));
+        Schema schema = TableRoutes.schema(tables, table, pin.getSchemaId(), now);
+        layout.putRawValue("schema", new RawValue(SchemaParser.toJson(schema)));
+        NameHistory names = now.definition().getNames();
+        layout.put(
+                "name-history",
+                (schema.schemaId() == now.schema().schemaId()
+                                ? names
+                                : NameHistories.moved(names, now.schema(), schema))
+                        .toByteArray());
         layout.putRawValue("partition-spec", new RawValue(PartitionSpecParser.toJson(now.defaultSpec())));
         now.definition().getPropertiesMap().forEach(layout.putObject("properties")::put);
         return layout;

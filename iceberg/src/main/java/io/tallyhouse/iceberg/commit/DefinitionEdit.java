@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.commit;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
@@ -9,6 +10,7 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.DefinitionView;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.util.Map;
 import java.util.Set;
@@ -108,6 +110,17 @@ final class DefinitionEdit {
                 .clearProperties()
                 .putAllProperties(
                         Maps.filterKeys(next.properties(), key -> !TableProperties.FORMAT_VERSION.equals(key)));
+    }
+
+    /** @param neverHadFiles the table is at snapshot zero, and stays there */
+    void applyNamesTo(Definition.Builder definition, boolean neverHadFiles) {
+        if (!request.has(AddSchema.class) && !request.has(SetCurrentSchema.class)) {
+            NameEdit.alone(definition, next.schema());
+            return;
+        }
+        NameHistory names = NameHistories.moved(definition.getNames(), base.schema(), next.schema());
+        definition.setNames(neverHadFiles ? NameHistories.withPresentKeepers(names, next.schema()) : names);
+        NameEdit.withSchema(definition, next.schema());
     }
 
     /** The id that a schema got here, which is not the client's if another commit added a schema meanwhile. */

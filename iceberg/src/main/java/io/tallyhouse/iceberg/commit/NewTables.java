@@ -44,7 +44,11 @@ public final class NewTables {
                     : SortOrder.unsorted();
             TableMetadata metadata = TableMetadata.newTableMetadata(schema, spec, order, table.location(), properties);
             DefinitionLimits.check(metadata);
-            return Definitions.first(metadata.schema(), metadata.spec(), metadata.sortOrder(), metadata.properties());
+            DefinitionChange.Builder first =
+                    Definitions.first(metadata.schema(), metadata.spec(), metadata.sortOrder(), metadata.properties())
+                            .toBuilder();
+            NameEdit.withSchema(first.getNextBuilder(), metadata.schema());
+            return first.build();
         });
     }
 }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
+import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
@@ -103,6 +104,11 @@ final class Translation {
         return Optional.of(Refusals.checked("table change", () -> {
             DefinitionEdit edit = new DefinitionEdit(listing, parsed, request);
             edit.applyTo(change, layout, snapshots.replacesTable() || replacesEmptyTable());
+            Definition.Builder next = change.getNextBuilder();
+            edit.applyNamesTo(next, listing.snapshotId() == 0 && snapshots.isEmpty());
+            if (snapshots.replacesTable() && next.getCurrentSchemaId() != parsed.currentSchemaId()) {
+                next.setRedefinedAfterSnapshot(listing.snapshotId());
+            }
             return edit;
         }));
     }
@@ -113,7 +119,9 @@ final class Translation {
 
     /** Any other change of definition lands whatever native writers commit meanwhile. */
     private boolean dependsOnHead() {
-        return replacesEmptyTable() || request.has(RemovePartitionSpecs.class) || request.assertsMain();
+        return (listing.snapshotId() == 0 && request.has(SetCurrentSchema.class))
+                || request.has(RemovePartitionSpecs.class)
+                || request.assertsMain();
     }
 
     private int knownSchema(int schemaId, DefinitionChange.Builder change) {

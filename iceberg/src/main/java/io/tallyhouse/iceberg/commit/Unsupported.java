@@ -53,7 +53,6 @@ final class Unsupported {
 
     static void refuseProperties(TableId table, Map<String, String> properties) {
         refuseFormat(properties.getOrDefault(TableProperties.FORMAT_VERSION, "2"));
-        NameMappingLimit.check(properties.getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "[]"));
         for (String key : PATH_PROPERTIES) {
             String path = properties.get(key);
             if (path != null && !(path + "/").startsWith(table.location() + "/")) {

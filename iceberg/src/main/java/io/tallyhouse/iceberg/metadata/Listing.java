@@ -30,7 +30,8 @@ public record Listing(
         List<Snapshot> writerMarkers,
         Map<Integer, String> schemas,
         Map<Integer, String> specs,
-        Map<Integer, String> sortOrders) {
+        Map<Integer, String> sortOrders,
+        Optional<String> nameMapping) {
 
     public TableVersion version() {
         return new TableVersion(
@@ -76,7 +77,8 @@ public record Listing(
 
     /** The definition alone, for Iceberg's own checks and builder. */
     public TableMetadata parseDefinition() {
-        Listing bare = new Listing(table, definition, List.of(), List.of(), List.of(), schemas, specs, sortOrders);
+        Listing bare = new Listing(
+                table, definition, List.of(), List.of(), List.of(), schemas, specs, sortOrders, Optional.empty());
         return TableMetadataParser.fromJson(JsonUtil.generate(bare::writeMetadata, false));
     }
 }

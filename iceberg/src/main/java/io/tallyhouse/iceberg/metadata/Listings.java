@@ -7,6 +7,7 @@ import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.TableProperties;
 
 /** Gathers what a load shows. */
 public final class Listings {
@@ -15,8 +16,10 @@ public final class Listings {
 
     private final Parts parts;
     private final Histories histories;
+    private final Mappings mappings;
 
-    public Listings(Parts parts, Histories histories) {
+    public Listings(Parts parts, Histories histories, Mappings mappings) {
+        this.mappings = mappings;
         this.parts = parts;
         this.histories = histories;
     }
@@ -38,15 +41,20 @@ public final class Listings {
             history = histories.of(table, shorter, definition.getTagsMap().values());
         }
         addSchemas(table, history.tagged(), schemas, Long.MAX_VALUE);
+        Mappings.Mapping mapping = mappings.of(table, definition, schemas);
         return new Listing(
                 table,
-                definition,
+                definition.toBuilder()
+                        .setNames(mapping.names())
+                        .removeProperties(TableProperties.DEFAULT_NAME_MAPPING)
+                        .build(),
                 history.line(),
                 history.tagged(),
                 writerMarkers,
                 schemas,
                 parts.get(table, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
-                parts.get(table, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()));
+                parts.get(table, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()),
+                mapping.json());
     }
 
     /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */

@@ -10,11 +10,13 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Writes a table's metadata JSON from pieces that are already encoded, which Iceberg's own writer cannot do. */
@@ -54,7 +56,9 @@ record MetadataWriter(Listing listing, JsonGenerator json) {
         json.writeNumberField("last-partition-id", definition.getLastPartitionId());
         json.writeNumberField("default-sort-order-id", definition.getDefaultSortOrderId());
         writeEncoded("sort-orders", listing.sortOrders().values());
-        JsonUtil.writeStringMap("properties", new TreeMap<>(definition.getPropertiesMap()), json);
+        Map<String, String> properties = new TreeMap<>(definition.getPropertiesMap());
+        listing.nameMapping().ifPresent(mapping -> properties.put(TableProperties.DEFAULT_NAME_MAPPING, mapping));
+        JsonUtil.writeStringMap("properties", properties, json);
         json.writeNumberField(
                 "current-snapshot-id", current.map(ListedSnapshot::shownId).orElse(-1L));
         writeRefs();

@@ -3,7 +3,6 @@ package io.tallyhouse.model.catalog;
 import io.tallyhouse.model.TableId;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 
 /**
  * Linearizable reads of one table, from any node. Calls block, and fail with a {@link
@@ -23,8 +22,8 @@ public interface Tables {
     /** Those of the ids that exist. */
     List<DefinitionPart> parts(TableId table, DefinitionPart.Kind kind, List<Integer> ids);
 
-    /** The last field id of each name that a top-level column has or once had, from the oldest to the newest. */
-    SequencedMap<String, Integer> columnNames(TableId table);
+    /** A definition's history of names, which takes reads only if 0.1.0 wrote it. A {@link #layout} always has it. */
+    NameHistory names(TableId table, Definition definition);
 
     /** The parsed schema and specs of a definition at least as new as {@code minVersion}, from a cache if it can. */
     TableLayout layout(TableId table, long minVersion);

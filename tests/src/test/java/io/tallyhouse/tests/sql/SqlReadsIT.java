@@ -127,8 +127,6 @@ class SqlReadsIT extends SqlTest {
         assertRows("FROM t", "1|fr");
 
         run("ALTER TABLE t RENAME id TO number");
-        assertRefused(UNSUPPORTED, "no field ids", "FROM t");
-        run("ALTER TABLE t SET ('schema.name-mapping.default' = '[{\"field-id\": 1, \"names\": [\"id\"]}]')");
         assertRows("SELECT number, country FROM t", "1|fr");
 
         DataFile rounded = dataFile(table, inFrance, "SELECT 1.5::DOUBLE AS number", "number: 1");

@@ -10,7 +10,6 @@ import io.tallyhouse.model.catalog.FileEntry;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
-import org.apache.iceberg.TableProperties;
 
 /** Files that this worker could not read, so that it does not try again on every turn. */
 final class Rejects {
@@ -21,7 +20,7 @@ final class Rejects {
     private static final Duration MEMORY = Duration.ofDays(1);
 
     /** A new schema or name mapping may make a file readable. */
-    private record Key(TableId table, long writeId, int schemaId, int mappingHash) {}
+    private record Key(TableId table, long writeId, int schemaId, int namesHash) {}
 
     private final Cache<Key, Boolean> files;
     private final Counter counter;
@@ -45,7 +44,10 @@ final class Rejects {
     }
 
     private static Key key(TableId table, Definition definition, FileEntry file) {
-        String mapping = definition.getPropertiesOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "");
-        return new Key(table, file.getWriteId(), definition.getCurrentSchemaId(), mapping.hashCode());
+        return new Key(
+                table,
+                file.getWriteId(),
+                definition.getCurrentSchemaId(),
+                definition.getNames().hashCode());
     }
 }

@@ -8,17 +8,14 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.worker.ingest.rows.Columns;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.NameMapping;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -69,25 +66,19 @@ public final class EventDefinitions {
                 .setHighestUsedColumnId(schema.highestFieldId())
                 .clearEarlier()
                 .addAllEarlier(Definitions.versionsThrough(present));
-        String mapping = present.getPropertiesMap().get(TableProperties.DEFAULT_NAME_MAPPING);
-        if (mapping != null) {
-            List<NestedField> added = schema.columns()
-                    .subList(layout.schema().columns().size(), schema.columns().size());
-            next.putProperties(
-                    TableProperties.DEFAULT_NAME_MAPPING, mapped(NameMappingParser.fromJson(mapping), added));
-        }
         return DefinitionChange.newBuilder()
                 .setNext(next)
                 .addAddedParts(Definitions.part(schema))
                 .build();
     }
 
-    private static String mapped(NameMapping mapping, List<NestedField> added) {
-        List<MappedField> fields = new ArrayList<>(mapping.asMappedFields().fields());
-        added.stream()
-                .filter(column -> mapping.find(column.name()) == null)
-                .forEach(column -> fields.add(MappedField.of(column.fieldId(), column.name())));
-        return NameMappingParser.toJson(NameMapping.of(fields));
+    /** The last field id of each name that a top-level column has given up, by its folded name. */
+    static Map<String, Integer> formerIds(Definition definition) {
+        Map<String, Integer> ids = new HashMap<>();
+        definition.getNames().getFormerList().stream()
+                .filter(former -> former.getParentId() < 0)
+                .forEach(former -> ids.put(Columns.fold(former.getName()), former.getId()));
+        return ids;
     }
 
     private static NestedField eventTime(Schema schema, Optional<String> named) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.ingest;
 
+import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
@@ -35,7 +36,6 @@ public final class Ingest implements EventSink, AutoCloseable {
 
     private final Catalog catalog;
     private final ObjectStore store;
-    private final FormerColumns formerColumns;
     private final Encoders encoders;
     private final Lanes lanes;
     private final Counter committedEvents;
@@ -50,7 +50,6 @@ public final class Ingest implements EventSink, AutoCloseable {
             MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
-        formerColumns = new FormerColumns(catalog.tables());
         encoders = new Encoders(settings.get(IngestSettings.THREADS));
         committedEvents = metrics.counter("tallyhouse.ingest.events");
         committedBatches = metrics.counter("tallyhouse.ingest.batches");
@@ -123,7 +122,7 @@ public final class Ingest implements EventSink, AutoCloseable {
                     layout.schema(),
                     definition.getLastColumnId(),
                     List.copyOf(layout.specs().values()),
-                    () -> formerColumns.of(id, definition));
+                    Suppliers.memoize(() -> EventDefinitions.formerIds(definition)));
             return encoders.run(id.tenant(), memory -> Batch.write(store, id, layout, columns, posts, memory));
         } catch (RequestException failed) {
             throw failed.failure() == Failure.UNKNOWN

@@ -11,8 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
@@ -109,16 +107,6 @@ class NewColumnsTest {
         sender.send(table, "{'id':1,'other':'x','n':5}");
         assertThat(Sender.columns(table)).containsExactly("id long", "n int", "other string");
         assertThat(Sender.rows(table)).containsExactly("1|5|x");
-    }
-
-    @Test
-    void newColumnsJoinTheNameMapping() {
-        TestTable mapped = sender.warehouse.createTable(
-                Map.of(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\":1,\"names\":[\"id\"]}]"));
-        sender.send(mapped, "{'id':1,'page url':'/'}");
-        String mapping = mapped.layout().definition().getPropertiesOrThrow(TableProperties.DEFAULT_NAME_MAPPING);
-        assertThat(NameMappingParser.fromJson(mapping).find("page url").id()).isEqualTo(3);
-        assertThat(Sender.rows(mapped)).containsExactly("1|null|/");
     }
 
     @Test

@@ -41,6 +41,11 @@ final class CommitTerms {
                 History.require(table, snapshotId, true);
             }
         }
+        if (header.getNamesCheckedVersion() < table.row.getReusedNamesVersion()
+                && commit.getSnapshotsCount() > 0
+                && !header.getRestore()) {
+            throw TryAgain.afterRecheck(table.now.index());
+        }
         Schemas.check(table, commit);
         Renderings.check(table, commit.getRenderingsList(), header.getCheckedAtIndex());
     }

@@ -48,7 +48,12 @@ final class DefinitionVersions {
             Timers.deleteRowAt(table, endMs, key(table, version));
         }
         Schemas.unlist(table, before, change, endMs);
-        PastColumns.add(table, options.getColumnNames());
+        if (!next.getNames().getReusesNames()) {
+            table.row.clearReusedNamesVersion();
+        } else if (next.getCurrentSchemaId() != before.getCurrentSchemaId()
+                || !next.getNames().equals(before.getNames())) {
+            table.row.setReusedNamesVersion(next.getVersion());
+        }
         change.getAddedPartsList().forEach(part -> table.put(partKey(table, part.getKind(), part.getId()), part));
         table.put(key(table, next.getVersion()), next);
         table.editHead()

@@ -82,6 +82,8 @@ final class Schemas {
     private static Set<Integer> listed(Definition definition) {
         Set<Integer> ids = new TreeSet<>(definition.getSchemaIdsList());
         ids.add(definition.getCurrentSchemaId());
+        // The types of a spec that has lost a source column are known only from these.
+        ids.addAll(definition.getView().getSpecSchemaIdsMap().values());
         return ids;
     }
 

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table.state;
 
+import io.tallyhouse.catalog.table.proto.ColumnNames;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -105,7 +106,10 @@ final class TableQueries {
                         table,
                         query.getHeldSnapshots().getFrom(),
                         query.getHeldSnapshots().getLimit()));
-            case COLUMN_NAMES -> reply.setColumnNames(PastColumns.read(table));
+            case COLUMN_NAMES ->
+                reply.setColumnNames(Objects.requireNonNullElse(
+                        table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),
+                        ColumnNames.getDefaultInstance()));
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.data.columns.StoredColumn;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;

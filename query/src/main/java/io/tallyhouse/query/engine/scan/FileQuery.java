@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

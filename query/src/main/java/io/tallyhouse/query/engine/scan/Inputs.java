@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.google.common.collect.Lists;
+import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.io.IOException;
@@ -67,7 +68,7 @@ final class Inputs implements AutoCloseable {
 
         private void readFooters(List<Integer> indexes) {
             Map<String, StoredColumn> read =
-                    StoredColumn.of(indexes.stream().map(files::get).toList(), sandbox);
+                    FooterQuery.run(indexes.stream().map(files::get).toList(), sandbox);
             indexes.forEach(index ->
                     cached.get(index).layout = read.get(files.get(index).input()));
         }

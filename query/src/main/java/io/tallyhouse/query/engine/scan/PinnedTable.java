@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.client.FileListing;
@@ -10,12 +11,17 @@ import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.NameHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -45,6 +51,7 @@ public final class PinnedTable {
     private final TableIdentifier name;
     private final JsonNode reply;
     private final Schema schema;
+    private final Supplier<TableColumns> columns = Suppliers.memoize(this::parseColumns);
     private final Storage storage;
 
     private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply) {
@@ -108,6 +115,10 @@ public final class PinnedTable {
         return schema;
     }
 
+    TableColumns columns() {
+        return columns.get();
+    }
+
     public PartitionSpec spec() {
         return PartitionSpecParser.fromJson(schema, reply.required("partition-spec"));
     }
@@ -136,6 +147,15 @@ public final class PinnedTable {
                     : files.with("filter", json).with("filter-schema-id", schema.schemaId());
         }
         return new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+    }
+
+    private TableColumns parseColumns() {
+        try {
+            return TableColumns.of(
+                    schema, NameHistory.parseFrom(reply.required("name-history").binaryValue()));
+        } catch (IOException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
     }
 
     private static int countTerms(Expression filter) {

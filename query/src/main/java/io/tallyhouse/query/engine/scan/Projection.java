@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTypes;

@@ -1,6 +1,8 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.google.common.base.Ascii;
+import io.tallyhouse.data.columns.StoredColumn;
+import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ public final class ReadQuery {
 
     private static final Schema POSITIONS =
             new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
+    private static final TableColumns POSITION_COLUMNS = TableColumns.of(POSITIONS);
 
     private record Equality(List<Integer> ids, boolean isGlobal) {}
 
@@ -133,7 +136,8 @@ public final class ReadQuery {
                     JOIN (VALUES %s) AS named(file_path, file_id, ordinal, part) USING (file_path, part)
                     WHERE deleted.ordinal >= named.ordinal
                 ) AS gone ON gone.file_id = data.file_id AND gone.pos = data.place""".formatted(
-                positions.over(deletes, file -> FieldIds.byName(stored(file), POSITIONS)), Sql.list(data, described));
+                        positions.over(deletes, file -> POSITION_COLUMNS.identify(stored(file), file.location())),
+                        Sql.list(data, described));
     }
 
     private String withoutEqual(Equality kind, List<TableFile> deletes, String alias) {
@@ -167,7 +171,7 @@ public final class ReadQuery {
     }
 
     private StoredColumn layout(TableFile file) {
-        return withIds.computeIfAbsent(stored(file), root -> FieldIds.complete(root, file, table));
+        return withIds.computeIfAbsent(stored(file), root -> table.columns().identify(root, file.location()));
     }
 
     private StoredColumn stored(TableFile file) {

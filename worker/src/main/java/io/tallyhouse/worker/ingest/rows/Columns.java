@@ -37,7 +37,7 @@ public final class Columns {
     private final Map<String, Integer> positions = new HashMap<>();
     private final Map<String, Integer> foldedPositions = new HashMap<>();
 
-    /** @param formerIds the id of each column that the table has ever had, by its {@link #fold folded} name */
+    /** @param formerIds the id of each column that has been renamed or dropped, by the {@link #fold folded} name that it had */
     public Columns(
             Schema schema, int lastColumnId, List<PartitionSpec> specs, Supplier<Map<String, Integer>> formerIds) {
         this.schema = schema;

@@ -1,0 +1,121 @@
+package io.tallyhouse.data.columns;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.protocol.TField;
+import shaded.parquet.org.apache.thrift.protocol.TProtocol;
+import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
+
+/**
+ * Reads the columns of a tenant's file inside a node. Parquet's own reader allocates whatever a length in the file says,
+ * so this decodes only the schema, with every length bounded.
+ */
+public final class Footers {
+    /** The footer's length and the magic number. */
+    private static final int TRAILER_BYTES = 8;
+
+    private static final int TAIL_BYTES = 32 << 10;
+    /** The schema comes first in a footer. */
+    private static final int MAX_SCHEMA_BYTES = 4 << 20;
+
+    private static final int MAX_NODES = 100_000;
+    private static final int MAX_SKIPPED_DEPTH = 16;
+    private static final byte END_OF_STRUCT = 0;
+
+    private Footers() {}
+
+    /** Whether the file is plain Parquet whose columns are the table's. */
+    public static boolean hasTableColumns(FileEntry file) {
+        return file.getKind() != FileKind.POSITION_DELETES
+                && file.getFormat().isEmpty()
+                && file.getKeyMetadata().isEmpty();
+    }
+
+    /** Empty if the object has no footer that can be decoded, in which case no reader shows any of its values. */
+    public static Optional<StoredColumn> columns(ObjectStore store, StoredObject object) {
+        if (object.size() < TRAILER_BYTES) {
+            return Optional.empty();
+        }
+        int tailBytes = (int) Math.min(TAIL_BYTES, object.size());
+        byte[] tail = read(store, object, object.size() - tailBytes, tailBytes);
+        int end = tailBytes - TRAILER_BYTES;
+        int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+        long start = object.size() - TRAILER_BYTES - length;
+        byte[] magic = Arrays.copyOfRange(tail, end + Integer.BYTES, tailBytes);
+        if (!Arrays.equals(magic, ParquetFileWriter.MAGIC) || length <= 0 || start < 0) {
+            return Optional.empty();
+        }
+        byte[] footer = length <= end
+                ? Arrays.copyOfRange(tail, end - length, end)
+                : read(store, object, start, Math.min(length, MAX_SCHEMA_BYTES));
+        try {
+            return Optional.of(StoredColumn.of(nodes(footer)));
+        } catch (TException | RuntimeException | StackOverflowError damaged) {
+            // Generated code skips unknown fields to any depth.
+            return Optional.empty();
+        }
+    }
+
+    private static List<StoredColumn.Node> nodes(byte[] footer) throws TException {
+        TProtocol thrift = new TCompactProtocol(
+                new TIOStreamTransport(new ByteArrayInputStream(footer)), footer.length, MAX_NODES);
+        thrift.readStructBegin();
+        TField field = thrift.readFieldBegin();
+        while (field.id != FileMetaData._Fields.SCHEMA.getThriftFieldId()) {
+            if (field.type == END_OF_STRUCT) {
+                throw new TException("the footer has no schema");
+            }
+            TProtocolUtil.skip(thrift, field.type, MAX_SKIPPED_DEPTH);
+            field = thrift.readFieldBegin();
+        }
+        List<StoredColumn.Node> nodes = new ArrayList<>();
+        for (int left = thrift.readListBegin().size; left > 0; left--) {
+            SchemaElement element = new SchemaElement();
+            element.read(thrift);
+            nodes.add(new StoredColumn.Node(
+                    element.name,
+                    element.isSetField_id() ? element.field_id : null,
+                    "",
+                    kind(element),
+                    element.repetition_type == FieldRepetitionType.REPEATED,
+                    element.num_children));
+        }
+        return nodes;
+    }
+
+    private static String kind(SchemaElement element) {
+        return element.isSetLogicalType()
+                ? String.valueOf(element.logicalType.getSetField())
+                : Objects.toString(element.converted_type, "");
+    }
+
+    private static byte[] read(ObjectStore store, StoredObject object, long offset, int length) {
+        try (DataInputStream in = new DataInputStream(store.read(object, offset, length))) {
+            byte[] range = new byte[length];
+            in.readFully(range);
+            return range;
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because("cannot read " + object.key() + ": " + problem, problem);
+        }
+    }
+}
