@@ -28,16 +28,15 @@ public record Stoppage(String part, Cause cause, List<String> nodes, List<String
     public String explanation() {
         String named = String.join(", ", nodes);
         String doubted = String.join(", ", unproven);
-        String reason =
-                switch (cause) {
-                    case MEMBERS_SILENT -> "it needs an answer from %s. Start %s.".formatted(named, named);
-                    case WITNESSES_SILENT ->
-                        "after a reboot, %s cannot tell its disk from an old copy without hearing from %s. Start %s."
-                                .formatted(doubted, named, named);
-                    case MAJORITY_LOST ->
-                        "the disks of %s are empty or old, so acknowledged writes may be lost. Put the newest disks back."
-                                .formatted(named);
-                };
+        String reason = switch (cause) {
+            case MEMBERS_SILENT -> "it needs an answer from %s. Start %s.".formatted(named, named);
+            case WITNESSES_SILENT ->
+                "after a reboot, %s cannot tell its disk from an old copy without hearing from %s. Start %s."
+                        .formatted(doubted, named, named);
+            case MAJORITY_LOST ->
+                "the disks of %s are empty or old, so acknowledged writes may be lost. Put the newest disks back."
+                        .formatted(named);
+        };
         String vouch = unproven.isEmpty()
                 ? ""
                 : "and %s never had a disk restored from a copy, run `tallyhouse nodes vouch` for %s. Otherwise "

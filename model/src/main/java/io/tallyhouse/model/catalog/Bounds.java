@@ -2,6 +2,8 @@ package io.tallyhouse.model.catalog;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 
 /** Column bounds in Iceberg's binary form. A bound written before a column was widened stays valid after. */
@@ -40,6 +42,23 @@ public final class Bounds {
                 new BigInteger(left.toByteArray()).compareTo(new BigInteger(right.toByteArray()));
             case UNSIGNED_BYTES, UNRECOGNIZED ->
                 ByteString.unsignedLexicographicalComparator().compare(left, right);
+        };
+    }
+
+    /** DuckDB also has the time 24:00:00, which Iceberg has not. */
+    public static boolean isTimeOfDay(long micros) {
+        return micros >= 0 && micros < TimeUnit.DAYS.toMicros(1);
+    }
+
+    /** The same bound in eight bytes, if it was written before its int or float column was widened. */
+    public static ByteString widened(Type type, ByteString bound) {
+        if (bound.size() != Integer.BYTES) {
+            return bound;
+        }
+        return switch (type.typeId()) {
+            case LONG -> ByteString.copyFrom(Conversions.toByteBuffer(type, integer(bound)));
+            case DOUBLE -> ByteString.copyFrom(Conversions.toByteBuffer(type, floating(bound)));
+            default -> bound;
         };
     }
 

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -36,7 +36,7 @@ public final class FileEntries {
                 .setPath(TablePaths.committable(table, file.location()))
                 .setFormat(formatName(file))
                 .setSpecId(file.specId())
-                .setPartition(Partitions.encode(layout.spec(file.specId()), file.partition()))
+                .setPartition(partition(layout.spec(file.specId()), file.partition()))
                 .setRecordCount(file.recordCount())
                 .setSizeBytes(file.fileSizeInBytes());
         require(file.recordCount() >= 0 && file.recordCount() <= MAX_RECORDS, file, "an impossible record count");
@@ -66,22 +66,23 @@ public final class FileEntries {
         return new ContentFiles(table, layout::spec).data(entry);
     }
 
-    /** Enough of a data file to judge by its statistics, and far cheaper to make than the whole. */
-    public static DataFile withOnlyMetrics(FileEntry entry) {
-        return DataFiles.builder(PartitionSpec.unpartitioned())
-                .withPath(entry.getPath())
-                .withFormat(format(entry))
-                .withFileSizeInBytes(entry.getSizeBytes())
-                .withMetrics(FileMetrics.toIceberg(entry))
-                .build();
-    }
-
     public static DeleteFile toDeleteFile(TableId table, TableLayout layout, FileEntry entry) {
         return new ContentFiles(table, layout::spec).deletes(entry);
     }
 
     public static FileFormat format(FileEntry entry) {
         return entry.getFormat().isEmpty() ? FileFormat.PARQUET : FileFormat.fromString(entry.getFormat());
+    }
+
+    private static ByteString partition(PartitionSpec spec, StructLike values) {
+        if (spec.isPartitioned()) {
+            List<Types.NestedField> fields = spec.partitionType().fields();
+            for (int position = 0; position < fields.size(); position++) {
+                Types.NestedField field = fields.get(position);
+                Partitions.requireStorable(field.name(), field.type(), values.get(position, Object.class));
+            }
+        }
+        return Partitions.encode(spec, values);
     }
 
     private static String formatName(ContentFile<?> file) {

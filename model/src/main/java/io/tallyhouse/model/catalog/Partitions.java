@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -50,8 +51,22 @@ public final class Partitions {
         return ByteString.copyFrom(out.toByteArray());
     }
 
+    /** Refuses a value that neither a manifest nor JSON can hold. */
+    public static void requireStorable(String field, Type type, @Nullable Object value) {
+        if (type instanceof Types.DecimalType decimal
+                && value instanceof BigDecimal number
+                && number.precision() > decimal.precision()) {
+            throw Failure.INVALID.because(
+                    "the value %s of partition field %s does not fit %s; widen the column that it is made from"
+                            .formatted(number.toPlainString(), field, type));
+        }
+        if (type.typeId() == Type.TypeID.TIME && value instanceof Long micros && !Bounds.isTimeOfDay(micros)) {
+            throw Failure.INVALID.because("the value of partition field %s is not before 24:00:00".formatted(field));
+        }
+    }
+
     /** What the encodings of all partitions with this first value start with. */
-    public static byte[] encodeLeading(Object value) {
+    public static byte[] encodeLeading(@Nullable Object value) {
         ByteArrayDataOutput out = ByteStreams.newDataOutput();
         write(out, value);
         return out.toByteArray();

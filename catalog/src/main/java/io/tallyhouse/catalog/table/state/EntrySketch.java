@@ -23,6 +23,7 @@ final class EntrySketch {
                     case FileEntry.RECORD_COUNT_FIELD_NUMBER -> sketch.setRecordCount(in.readInt64());
                     case FileEntry.REMOVED_SNAPSHOT_FIELD_NUMBER -> sketch.setRemovedSnapshot(in.readInt64());
                     case FileEntry.COLUMNS_FIELD_NUMBER -> readColumn(in, fieldIds, sketch);
+                    case FileEntry.SPLIT_OFFSETS_FIELD_NUMBER -> readOffsets(in, sketch);
                     default -> in.skipField(tag);
                 }
             }
@@ -30,6 +31,14 @@ final class EntrySketch {
             throw new IllegalStateException("a file's entry is damaged", damage);
         }
         return sketch.build();
+    }
+
+    private static void readOffsets(CodedInputStream in, FileEntry.Builder sketch) throws IOException {
+        int outer = in.pushLimit(in.readRawVarint32());
+        while (!in.isAtEnd()) {
+            sketch.addSplitOffsets(in.readInt64());
+        }
+        in.popLimit(outer);
     }
 
     /** The field id is written first. A column that was missed would only keep a file in the listing. */
