@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.ingest;
 
+import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -46,7 +47,7 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
             Encoders.Allowance memory) {
         Map<Waiting, Long> counts = new LinkedHashMap<>();
         Map<Waiting, RequestException> refusals = new LinkedHashMap<>();
-        Map<List<?>, List<StructLike>> partitions = new LinkedHashMap<>();
+        Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
         Set<String> keys = new HashSet<>();
         Columns columns = present;
         for (Waiting post : posts) {
@@ -86,7 +87,7 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
     }
 
     private static FileEntry writeFile(
-            ObjectStore store, TableId table, TableLayout layout, List<?> partition, List<StructLike> rows) {
+            ObjectStore store, TableId table, TableLayout layout, Partition partition, List<StructLike> rows) {
         StoreOutputFile file = new TableFileIO(store, table)
                 .newOutputFile(TablePaths.uri(table, "data/events-" + UUID.randomUUID() + ".parquet"));
         RowWriter writer = new RowWriter(
@@ -99,7 +100,7 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
                 .withMetrics(written.metrics())
                 .withSplitOffsets(written.splitOffsets());
         if (layout.defaultSpec().isPartitioned()) {
-            entry.withPartition(Rows.struct(partition));
+            entry.withPartition(partition);
         }
         return FileEntries.of(table, layout, entry.build());
     }

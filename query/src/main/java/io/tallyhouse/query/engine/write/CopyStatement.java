@@ -30,7 +30,8 @@ final class CopyStatement {
             keyNames.add(Sql.name("#part" + keyNames.size()));
             selected.add(key + " AS " + keyNames.getLast());
         }
-        return "COPY (SELECT %s FROM (SELECT %s FROM (%s))) TO %s (FORMAT parquet, COMPRESSION zstd, FIELD_IDS {%s}, %s)"
+        // DuckDB, wherever it runs, misreads bloom filters: see BloomFilters.
+        return "COPY (SELECT %s FROM (SELECT %s FROM (%s))) TO %s (FORMAT parquet, COMPRESSION zstd, WRITE_BLOOM_FILTER false, FIELD_IDS {%s}, %s)"
                 .formatted(
                         String.join(", ", selected),
                         String.join(", ", typed),
@@ -58,32 +59,59 @@ final class CopyStatement {
 
     private static String checked(Types.NestedField column) {
         String name = Sql.name(column.name());
-        List<String> faults = faults(name, column, 0);
-        return faults.isEmpty()
-                ? name
-                : "CASE WHEN %s THEN error(%s) ELSE %s END AS %s"
+        StringBuilder refusals = new StringBuilder();
+        for (Fault fault : Fault.values()) {
+            List<String> conditions = fault.within(name, column, 0);
+            if (!conditions.isEmpty()) {
+                refusals.append(" WHEN %s THEN error(%s)"
                         .formatted(
-                                String.join(" OR ", faults),
-                                Sql.string("column " + column.name() + " has a NULL where the table requires a value"),
-                                name,
-                                name);
+                                String.join(" OR ", conditions),
+                                Sql.string("column " + column.name() + " has " + fault.what)));
+            }
+        }
+        return refusals.isEmpty() ? name : "CASE%s ELSE %s END AS %s".formatted(refusals, name, name);
     }
 
-    /** Conditions that are true if the value, or any within it, is NULL and must not be. */
-    private static List<String> faults(String value, Types.NestedField field, int depth) {
-        List<String> faults = new ArrayList<>(field.isRequired() ? List.of(value + " IS NULL") : List.of());
-        if (field.type() instanceof Types.StructType struct) {
-            for (Types.NestedField member : struct.fields()) {
-                faults("struct_extract(%s, %s)".formatted(value, Sql.string(member.name())), member, depth)
-                        .forEach(fault -> faults.add("(%s IS NOT NULL AND %s)".formatted(value, fault)));
-            }
-        } else if (field.type().isNestedType()) {
-            String items = field.type().isMapType() ? "map_values(%s)".formatted(value) : value;
-            String item = Sql.name("#item" + depth);
-            faults(item, field.type().asNestedType().fields().getLast(), depth + 1)
-                    .forEach(fault ->
-                            faults.add("len(list_filter(%s, lambda %s: %s)) > 0".formatted(items, item, fault)));
+    /** What DuckDB can hold and the table cannot. */
+    private enum Fault {
+        MISSING("a NULL where the table requires a value", "%s IS NULL"),
+        END_OF_DAY("the time 24:00:00, which a table cannot hold", "%s >= TIME '24:00:00'");
+
+        final String what;
+        final String condition;
+
+        Fault(String what, String condition) {
+            this.what = what;
+            this.condition = condition;
         }
-        return faults;
+
+        /** Conditions that are true if the value, or any within it, has the fault. */
+        List<String> within(String value, Types.NestedField field, int depth) {
+            boolean applies =
+                    this == MISSING ? field.isRequired() : field.type().typeId() == Type.TypeID.TIME;
+            List<String> faults = new ArrayList<>(applies ? List.of(condition.formatted(value)) : List.of());
+            if (field.type() instanceof Types.StructType struct) {
+                for (Types.NestedField member : struct.fields()) {
+                    within("struct_extract(%s, %s)".formatted(value, Sql.string(member.name())), member, depth)
+                            .forEach(fault -> faults.add("(%s IS NOT NULL AND %s)".formatted(value, fault)));
+                }
+            } else if (field.type() instanceof Types.ListType list) {
+                faults.addAll(among(value, list.fields().getFirst(), depth));
+            } else if (field.type() instanceof Types.MapType map) {
+                // A key is never NULL, and looking takes time.
+                faults.addAll(among(
+                        "map_keys(%s)".formatted(value), map.fields().getFirst().asOptional(), depth));
+                faults.addAll(
+                        among("map_values(%s)".formatted(value), map.fields().getLast(), depth));
+            }
+            return faults;
+        }
+
+        private List<String> among(String items, Types.NestedField field, int depth) {
+            String item = Sql.name("#item" + depth);
+            return within(item, field, depth + 1).stream()
+                    .map(fault -> "len(list_filter(%s, lambda %s: %s)) > 0".formatted(items, item, fault))
+                    .toList();
+        }
     }
 }

@@ -1,7 +1,9 @@
 package io.tallyhouse.query.engine.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.model.Failure;
+import io.tallyhouse.data.partition.Derivation;
+import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.data.partition.Partitioner;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -10,19 +12,17 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
-/** A spec in SQL, which only has to group the rows. A file's partition is what Iceberg makes of its first row. */
+/**
+ * A spec in SQL, which only has to group the rows as {@link Partitioner} does. A file's partition is what that makes of
+ * its first row.
+ */
 record Partitioning(PartitionSpec spec) {
-    private static final long HOUR_MICROS = 3_600_000_000L;
-
     List<String> keys() {
         return spec.fields().stream()
                 .filter(field -> !field.transform().isVoid())
@@ -38,42 +38,42 @@ record Partitioning(PartitionSpec spec) {
                         field -> field.transform().isVoid() ? "NULL" : "CAST(%s AS VARCHAR)".formatted(plain(field))));
     }
 
-    @SuppressWarnings("unchecked")
-    StructLike partition(JsonNode sourceValues) {
-        PartitionData partition = new PartitionData(spec.partitionType());
-        for (int position = 0; position < spec.fields().size(); position++) {
-            PartitionField field = spec.fields().get(position);
-            if (sourceValues.hasNonNull(position)) {
-                Object value = parse(sourceValues.get(position).asText(), type(field));
-                partition.set(
-                        position,
-                        ((Transform<Object, ?>) field.transform())
-                                .bind(type(field))
-                                .apply(value));
-            }
-        }
-        return partition;
+    Partition partition(JsonNode sourceValues) {
+        return new Partitioner(spec)
+                .ofSources(position -> sourceValues.hasNonNull(position)
+                        ? parse(
+                                sourceValues.get(position).asText(),
+                                type(spec.fields().get(position)))
+                        : null);
     }
 
     private String key(PartitionField field) {
         String value = source(field);
-        String transform = field.transform().toString();
-        int width = transform.endsWith("]") ? Integer.parseInt(transform.replaceAll("\\D", "")) : 0;
-        return switch (transform.replaceFirst("\\[.*", "")) {
-            case "year" -> "year(%s)".formatted(value);
-            case "month" -> "year(%s) * 12 + month(%s)".formatted(value, value);
-            case "day" -> floor("epoch_us(%s)".formatted(value), 24 * HOUR_MICROS);
-            case "hour" -> floor("epoch_us(%s)".formatted(value), HOUR_MICROS);
-            case "bucket" -> "(murmur3(%s) & 2147483647) %% %d".formatted(hashedBytes(field), width);
+        Derivation derivation = new Derivation(field.transform(), type(field));
+        int width = derivation.width();
+        return switch (derivation.kind()) {
+            case YEAR -> calendarKey(field, "year(%1$s)");
+            case MONTH -> calendarKey(field, "year(%1$s) * 12 + month(%1$s)");
+            case DAY -> derivation.isDate() ? plain(field) : floor(plain(field), Derivation.DAY_MICROS);
+            case HOUR -> floor(plain(field), Derivation.HOUR_MICROS);
+            case BUCKET -> "(murmur3(%s) & 2147483647) %% %d".formatted(hashedBytes(field), width);
             // A directory's name is short, and a NULL in it looks like a string.
-            case "identity" -> "md5(CAST(%s AS VARCHAR))".formatted(plain(field));
-            case "truncate" ->
+            case IDENTITY -> "md5(CAST(%s AS VARCHAR))".formatted(plain(field));
+            case TRUNCATE ->
                 switch (type(field).typeId()) {
                     case STRING, BINARY -> "md5(%s[1:%d])".formatted(value, width);
                     default -> floor(unscaled(value), width);
                 };
-            default -> throw Failure.UNSUPPORTED.because("SQL cannot write partitions by " + transform);
+            case VOID -> "NULL";
         };
+    }
+
+    /** With a time zone, DuckDB counts the years before 1 upwards again. An infinity has no year. */
+    private String calendarKey(PartitionField field, String parts) {
+        String value = source(field);
+        String zoneless =
+                type(field).typeId() == Type.TypeID.DATE ? value : "make_timestamp(epoch_us(%s))".formatted(value);
+        return "coalesce(%s, %s)".formatted(parts.formatted(zoneless), plain(field));
     }
 
     /** In hexadecimal, as Iceberg's specification has them hashed. */
@@ -89,11 +89,15 @@ record Partitioning(PartitionSpec spec) {
         };
     }
 
-    /** Times as numbers, and bytes in hexadecimal. */
+    /** Times as the numbers that are stored, and bytes in hexadecimal. */
     private String plain(PartitionField field) {
         return (switch (type(field).typeId()) {
                     case DATE -> "(%s - DATE '1970-01-01')";
-                    case TIME, TIMESTAMP -> "epoch_us(%s)";
+                    case TIME -> "epoch_us(%s)";
+                    // DuckDB gives NULL for an infinity, which it stores as the greatest number or its negative.
+                    case TIMESTAMP ->
+                        "coalesce(epoch_us(%1$s), (2 * CAST(%1$s = 'infinity' AS BIGINT) - 1) * " + Long.MAX_VALUE
+                                + ")";
                     case BINARY -> "hex(%s)";
                     default -> "%s";
                 })

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.ingest.rows;
 
+import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.worker.ingest.text.Event;
@@ -16,7 +17,7 @@ import org.apache.iceberg.StructLike;
  *
  * @param columns the table's, and those that the post adds
  */
-public record Rows(Columns columns, Map<List<?>, List<StructLike>> byPartition) {
+public record Rows(Columns columns, Map<Partition, List<StructLike>> byPartition) {
     private static final long MAX_TEXT_BYTES = 64 << 20;
 
     /**
@@ -30,23 +31,23 @@ public record Rows(Columns columns, Map<List<?>, List<StructLike>> byPartition) 
         try (EventReader events = open(post)) {
             Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')));
             Reading reading = new Reading(columns, new Converter(scalars, memory));
-            Partitioner partitioner = new Partitioner(spec);
+            PartitionedRows rows = new PartitionedRows(spec);
             boolean any = false;
             for (Event event = events.next(); event != null; event = events.next()) {
                 if (!any && events.delimiter().isPresent()) {
                     reading.checkHeader(event);
                 }
                 any = true;
-                partitioner.add(reading.row(event), event.line());
+                rows.add(reading.row(event), event.line());
             }
             if (!any) {
                 throw Failure.INVALID.because("there are no events");
             }
             if (reading.guesses().isEmpty()) {
-                return new Rows(columns, partitioner.rows());
+                return new Rows(columns, rows.rows());
             }
             // A new column's type depends on all of its values, so the post is read again.
-            partitioner.rows().clear();
+            rows.rows().clear();
             return read(post, columns.with(reading.guesses(), eventTime), spec, eventTime, memory);
         }
     }
@@ -64,15 +65,6 @@ public record Rows(Columns columns, Map<List<?>, List<StructLike>> byPartition) 
 
     public long count() {
         return byPartition.values().stream().mapToLong(List::size).sum();
-    }
-
-    /** A key of {@link #byPartition}, as Iceberg takes a partition. */
-    public static StructLike struct(List<?> partition) {
-        Row row = new Row(partition.size());
-        for (int position = 0; position < partition.size(); position++) {
-            row.set(position, partition.get(position));
-        }
-        return row;
     }
 
     private static EventReader open(EventPost post) {
