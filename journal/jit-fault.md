@@ -29,6 +29,19 @@ array by scalars, appears to lose the wide writes. The same idiom bounds the era
 A 20-line program with the same idiom does not reproduce it, so we have no report for the JDK yet, and no proof of the
 cause beyond the table.
 
+## The flag is the only protection
+
+We were right not to count on the new `Key`. With it, `RandomHistoriesTest` under `-Xbatch` still failed 9 of its 60 cases
+unless the flag was set. Yet nothing checked the flag: a node started by a plain `java` command, or with a later option
+that overrode it, would have served wrong rows once it was warm.
+
+A node now asks the JVM for the value in force, and refuses to start unless it is 0. Searching the command line would miss an
+override, and options from a file or the environment. A node cannot set the flag itself, since it is fixed once the JVM runs.
+There is no exception for a JVM that has only its first compiler, as one rule is easier to trust.
+
+The launcher, and so the systemd unit, and every local cluster read the flag from `jvm.options`. The JVMs that a node starts get it
+from `ChildJvm`. The check found one place without it, a test that ran `node` by a plain `java` command.
+
 ## The lesson
 
 The whole-cluster tests ran their nodes with the first compiler only, to start faster, and so could never have seen

@@ -8,6 +8,7 @@ tests:
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 25 25 0x28}
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0 25x29}
       - {series: 'store_disk_full{job="tallyhouse"}', values: 0x30}
+      - {series: 'disk_flush_stuck{job="tallyhouse"}', values: 0x30}
       - {series: 'store_copies_damaged_total{job="tallyhouse"}', values: 0x30}
       - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0 1x29}
       - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 2x30}
@@ -30,6 +31,7 @@ tests:
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 1x30}
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0+10x30}
       - {series: 'store_disk_full{job="tallyhouse"}', values: 1x30}
+      - {series: 'disk_flush_stuck{job="tallyhouse"}', values: 1x30}
       - {series: 'store_copies_damaged_total{job="tallyhouse"}', values: 0 1x29}
       - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0+1x30}
       - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 0+60x30}
@@ -42,4 +44,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{value: 10}]
+        exp_samples: [{value: 11}]

@@ -39,6 +39,7 @@ final class NodeCommand implements Subcommand {
 
     @Override
     public Integer call() throws Exception {
+        JitGuard.require();
         NodeConfig config = NodeConfig.read(configFile);
         NodeLog.configure(config);
         Logger log = LoggerFactory.getLogger(Node.class);

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 class UpAndDownIT {
     private record Outcome(int exitCode, String output) {}
 
+    private static final String JIT_FLAG = "-XX:EliminateAllocationArraySizeLimit=0";
+
     @TempDir
     Path parent;
 
@@ -119,6 +121,24 @@ class UpAndDownIT {
     }
 
     @Test
+    void aNodeRefusesToStartWithoutTheFlagThatKeepsItsCompilerRight() throws IOException {
+        Outcome overridden = runWith(
+                List.of(),
+                "-XX:EliminateAllocationArraySizeLimit=64",
+                "up",
+                "--dir",
+                directory,
+                "--port",
+                ports.first());
+        Outcome missing = runWith(List.of(), "", "node", "--config", directory.resolve("node1.properties"));
+
+        assertThat(List.of(overridden, missing)).allSatisfy(outcome -> {
+            assertThat(outcome.output()).contains(JIT_FLAG).doesNotContain("\tat ");
+            assertThat(outcome.exitCode()).isEqualTo(1);
+        });
+    }
+
+    @Test
     void oneNodeIsACluster() throws IOException {
         succeed("up", "--dir", directory, "--nodes", 1, "--port", ports.first());
         ClusterFile cluster = ClusterFile.read(directory);
@@ -155,12 +175,18 @@ class UpAndDownIT {
     }
 
     private static Outcome run(Object... arguments) throws IOException {
-        List<String> command = new ArrayList<>(
-                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "io.tallyhouse.node.Main"));
+        return runWith(List.of(JIT_FLAG), "", arguments);
+    }
+
+    private static Outcome runWith(List<String> ownOptions, String nodesOptions, Object... arguments)
+            throws IOException {
+        List<String> command = new ArrayList<>(ownOptions);
+        command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("io.tallyhouse.node.Main");
         Stream.of(arguments).map(Object::toString).forEach(command::add);
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().put("TALLYHOUSE_JAVA_OPTS", "-Xms128m -Xmx1g -XX:TieredStopAtLevel=1");
+        builder.environment().put("TALLYHOUSE_JAVA_OPTS", "-Xms128m -Xmx1g -XX:TieredStopAtLevel=1 " + nodesOptions);
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         return new Outcome(process.onExit().join().exitValue(), output);
