@@ -41,6 +41,14 @@ groups:
           summary: "{{ $labels.instance }} has failed writes or damaged copies."
           runbook: runbook.md#a-disk-is-damaged-or-slow
 
+      - alert: TallyhouseFlushStuck
+        expr: disk_flush_stuck{job="tallyhouse"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its buffers to disk."
+          runbook: runbook.md#a-disk-is-damaged-or-slow
+
       - alert: TallyhouseObjectUnreadable
         expr: increase(store_copies_unreadable_total{job="tallyhouse"}[5m]) > 0
         for: 10m

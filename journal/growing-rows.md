@@ -37,8 +37,8 @@ tombstones later, which our queues depend on. Nearer levels gave most of the CPU
 ## Rewriting slowly
 
 The average is small: 35 µs a commit is a third of a core. The harm is in the bursts, so compactions now share a pace of
-16 MB/s, which doubles for each unmerged flush past five in any shard. Only their reads are charged, so flushes and a
-clean stop never wait. RocksDB's own auto-tuning was not tried: it speeds up whenever a compaction is running, which in a
+16 MB/s, which doubles for each unmerged flush past five in any shard. We charged only their reads, and thought that flushes and a
+clean stop would then never wait. [They did](wall-clock-waits.md), and the pace is now kept another way. RocksDB's own auto-tuning was not tried: it speeds up whenever a compaction is running, which in a
 burst is always.
 
 Slow compactions hold their threads for longer, and the store's index shares RocksDB's one pool. The catalog may take

@@ -9,6 +9,7 @@ import { badge, card, column, figures, grid, heading, numeric } from "./widgets.
 const SILENT_AFTER_SECONDS = 3;
 const TROUBLES = {
   "store.disk.full": "disk full",
+  "disk.flush.stuck": "flush stuck",
   "store.disk.failing": "disk failing",
   "store.recovering": "store catching up",
   "replication.groups.waiting": "replicas waiting",

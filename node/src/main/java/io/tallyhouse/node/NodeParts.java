@@ -24,6 +24,7 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
         implements LocalParts {
     /** Of a metric with several tags, the worst is given, and also each chore's. */
     private static final List<String> FIGURES = List.of(
+            "disk.flush.stuck",
             "replication.groups.waiting",
             "replication.rows.bytes",
             "store.objects",

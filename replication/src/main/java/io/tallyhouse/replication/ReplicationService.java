@@ -45,7 +45,7 @@ public final class ReplicationService implements AutoCloseable {
                 settings,
                 metrics,
                 new SystemPlatform(settings, InstantSource.system(), transport.threadOf(Service.RAFT)),
-                new RocksTuning(settings));
+                new RocksTuning(settings, metrics));
     }
 
     /** Runs on the given threads, clocks and databases, which it closes when it is closed. */

@@ -44,7 +44,7 @@ final class TestNode {
                 settings,
                 metrics,
                 platform,
-                new RocksTuning(settings));
+                new RocksTuning(settings, metrics));
         running = true;
         losesRaftMessages = false;
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.FlushWatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ final class Database implements Closeable {
     private final Options options = new Options();
     private final WriteOptions synced = new WriteOptions().setSync(true);
     private final StampedLock closing = new StampedLock();
+    private final FlushWatch flushes = new FlushWatch();
     private final RocksDB rocks;
     private boolean closed;
 
@@ -127,6 +129,10 @@ final class Database implements Closeable {
             }
             return edits;
         });
+    }
+
+    boolean flushIsStuck(long nowNanos) {
+        return flushes.isStuck(access(() -> rocks.getLongProperty("rocksdb.num-entries-imm-mem-tables")), nowNanos);
     }
 
     @Override

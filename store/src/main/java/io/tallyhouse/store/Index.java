@@ -44,6 +44,10 @@ final class Index {
         return state;
     }
 
+    boolean flushIsStuck(long nowNanos) {
+        return database.flushIsStuck(nowNanos);
+    }
+
     long cursorInto(String peer) {
         return state.getCursorsOrDefault(peer, 0);
     }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.search.Search;
+import io.tallyhouse.model.FlushWatch;
 import io.tallyhouse.store.format.FeedEntry;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -26,6 +27,10 @@ final class StoreMetrics {
         gauge("store.recovering", Tags.empty(), () -> index.state().getRecovering() ? 1 : 0);
         gauge("store.disk.full", Tags.empty(), () -> disk.space().isFull() ? 1 : 0);
         gauge("store.disk.failing", Tags.empty(), () -> disk.writer().isFailing() ? 1 : 0);
+        gauge(
+                FlushWatch.GAUGE,
+                Tags.of("of", "index"),
+                () -> index.flushIsStuck(meters.config().clock().monotonicTime()) ? 1 : 0);
         gauge("store.tombstones", Tags.empty(), () -> index.state().getTombstones());
         age("store.tombstones", Tags.empty(), () -> sweeper.oldestTombstone().map(FeedEntry::getAtMs));
         gauge("store.copies.wanted", Tags.empty(), () -> index.state().getWanted());

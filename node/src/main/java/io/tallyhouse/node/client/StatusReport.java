@@ -112,6 +112,7 @@ record StatusReport(ClusterStatus status) {
             troubles.add("silent for %d s".formatted(node.silentSeconds()));
         }
         ImmutableMap.of(
+                        "disk.flush.stuck", "flush stuck",
                         "store.disk.full", "disk full",
                         "store.disk.failing", "disk failing",
                         "store.recovering", "store catching up",

@@ -1,57 +1,87 @@
 package io.tallyhouse.replication.rows;
 
+import com.google.common.util.concurrent.RateLimiter;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ConcurrentTaskLimiter;
 import org.rocksdb.ConcurrentTaskLimiterImpl;
+import org.rocksdb.FileOperationInfo;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
+import org.rocksdb.TableFileCreationBriefInfo;
+import org.rocksdb.TableFileCreationInfo;
+import org.rocksdb.TableFileCreationReason;
 
 /**
  * Keeps RocksDB's compactions as slow as they can afford to be. Evenly loaded groups all reach a compaction together,
  * and at full speed those take the cores and the disk that commits need. Thread-safe.
+ *
+ * <p>A compaction's thread rests here after each write. RocksDB's own limiter would do the same, but it sleeps until a
+ * time on the wall clock, and flushes queue in it too.
  */
-final class CompactionPace implements AutoCloseable {
+final class CompactionPace extends AbstractEventListener {
     static final int AT_ONCE = 3;
+    static final long LEAST_BYTES_PER_SECOND = 16 << 20;
 
-    private static final long LEAST_BYTES_PER_SECOND = 16 << 20;
     /** One more than start a compaction. Each further one doubles the pace, long before RocksDB slows writes at 20. */
     private static final int TOLERATED_FILES = 5;
 
     private static final int MOST_DOUBLINGS = 8;
-    private static final long REFILL_MICROS = 20_000;
 
-    /** Only compactions' reads are charged, so a flush never waits. */
-    private final RateLimiter limiter = new RateLimiter(
-            LEAST_BYTES_PER_SECOND, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+    /** With a warm-up, the limiter saves nothing up for a burst. */
+    private final RateLimiter bytes = RateLimiter.create(LEAST_BYTES_PER_SECOND, Duration.ofMillis(1));
 
     /** Slow compactions must not hold every thread of the pool, which the store's index shares. */
     private final ConcurrentTaskLimiter threads = new ConcurrentTaskLimiterImpl("rows", AT_ONCE);
 
-    private final Set<RocksDatabase> databases = ConcurrentHashMap.newKeySet();
+    private final Set<String> compactionOutputs = ConcurrentHashMap.newKeySet();
+
+    CompactionPace() {
+        super(
+                EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
+                EnabledEventCallback.ON_TABLE_FILE_CREATED,
+                EnabledEventCallback.SHOULD_BE_NOTIFIED_ON_FILE_IO,
+                EnabledEventCallback.ON_FILE_WRITE_FINISH);
+    }
 
     void govern(Options options) {
-        options.setRateLimiter(limiter).setCompactionThreadLimiter(threads);
+        options.setListeners(List.of(this)).setCompactionThreadLimiter(threads);
     }
 
-    RocksDatabase watch(RocksDatabase database) {
-        databases.add(database);
-        return database;
+    void adjust(int mostUncompactedFiles) {
+        bytes.setRate((double)
+                (LEAST_BYTES_PER_SECOND << Math.clamp(mostUncompactedFiles - TOLERATED_FILES, 0, MOST_DOUBLINGS)));
     }
 
-    void adjust() {
-        databases.removeIf(RocksDatabase::isClosed);
-        int files = databases.stream()
-                .mapToInt(RocksDatabase::uncompactedFiles)
-                .max()
-                .orElse(0);
-        limiter.setBytesPerSecond(LEAST_BYTES_PER_SECOND << Math.clamp(files - TOLERATED_FILES, 0, MOST_DOUBLINGS));
+    @Override
+    public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
+        if (file.getReason() == TableFileCreationReason.COMPACTION) {
+            compactionOutputs.add(file.getFilePath());
+        }
+    }
+
+    @Override
+    public void onTableFileCreated(TableFileCreationInfo file) {
+        compactionOutputs.remove(file.getFilePath());
+    }
+
+    @Override
+    public boolean shouldBeNotifiedOnFileIO() {
+        return true;
+    }
+
+    @Override
+    public void onFileWriteFinish(FileOperationInfo write) {
+        if (compactionOutputs.contains(write.getPath())) {
+            bytes.acquire(Math.clamp(write.getLength(), 1, Integer.MAX_VALUE));
+        }
     }
 
     @Override
     public void close() {
-        limiter.close();
+        super.close();
         threads.close();
     }
 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.replication.rows;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.FlushWatch;
 import io.tallyhouse.replication.WritableRows;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ final class RocksDatabase implements Database {
     private final RocksDB database;
     private final ReadOptions readOptions;
     private final BatchRows rows;
+    private final FlushWatch flushes = new FlushWatch();
     private boolean closed;
 
     RocksDatabase(Path directory, Options options) {
@@ -103,6 +105,15 @@ final class RocksDatabase implements Database {
     synchronized int uncompactedFiles() {
         try {
             return closed ? 0 : Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    /** From any thread, also after closing. */
+    synchronized boolean flushIsStuck(long nowNanos) {
+        try {
+            return !closed && flushes.isStuck(database.getLongProperty("rocksdb.num-entries-imm-mem-tables"), nowNanos);
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }

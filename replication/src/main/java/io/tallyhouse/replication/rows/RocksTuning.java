@@ -1,6 +1,9 @@
 package io.tallyhouse.replication.rows;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.model.FlushWatch;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
@@ -8,6 +11,8 @@ import io.tallyhouse.replication.platform.DamagedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -42,9 +47,10 @@ public final class RocksTuning implements Databases {
     private final CompressionOptions fastCompression =
             new CompressionOptions().setLevel(1).setEnabled(true);
     private final CompactionPace pace = new CompactionPace();
+    private final Set<RocksDatabase> databases = ConcurrentHashMap.newKeySet();
     private final Options options;
 
-    public RocksTuning(Settings settings) {
+    public RocksTuning(Settings settings, MeterRegistry metrics) {
         startThreads();
         long writeBufferBytes = settings.get(ReplicationSettings.WRITE_BUFFER_BYTES);
         // Write buffers are charged to the cache, so its size is the whole budget.
@@ -80,11 +86,18 @@ public final class RocksTuning implements Databases {
         options.setTablePropertiesCollectorFactory(
                 List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                         DELETION_WINDOW_KEYS, DELETIONS_TO_COMPACT, DELETED_SHARE_TO_COMPACT)));
+        Gauge.builder(
+                        FlushWatch.GAUGE,
+                        () -> anyFlushIsStuck(metrics.config().clock().monotonicTime()) ? 1 : 0)
+                .tag("of", "rows")
+                .register(metrics);
     }
 
     @Override
     public Database create(Path directory) {
-        return pace.watch(new RocksDatabase(directory, options));
+        RocksDatabase database = new RocksDatabase(directory, options);
+        databases.add(database);
+        return database;
     }
 
     @Override
@@ -92,12 +105,16 @@ public final class RocksTuning implements Databases {
         if (!Files.exists(directory.resolve("CURRENT"))) {
             throw new DamagedException(directory + " holds no database");
         }
-        return pace.watch(new RocksDatabase(directory, options));
+        return create(directory);
     }
 
     @Override
     public void tidy() {
-        pace.adjust();
+        databases.removeIf(RocksDatabase::isClosed);
+        pace.adjust(databases.stream()
+                .mapToInt(RocksDatabase::uncompactedFiles)
+                .max()
+                .orElse(0));
     }
 
     @Override
@@ -108,6 +125,15 @@ public final class RocksTuning implements Databases {
         filter.close();
         writeBuffers.close();
         cache.close();
+    }
+
+    private boolean anyFlushIsStuck(long nowNanos) {
+        boolean stuck = false;
+        // Each must be looked at every time, to see its progress.
+        for (RocksDatabase database : databases) {
+            stuck |= database.flushIsStuck(nowNanos);
+        }
+        return stuck;
     }
 
     /** RocksDB's threads would otherwise inherit the scheduling of whichever thread first opened a database. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.MemoryRows;
@@ -35,7 +36,7 @@ class RowsTest {
 
     @BeforeEach
     void open() {
-        tuning = new RocksTuning(Settings.DEFAULTS);
+        tuning = new RocksTuning(Settings.DEFAULTS, new SimpleMeterRegistry());
         RowStore.create(directory, tuning, Members.getDefaultInstance());
         store = RowStore.open(directory, tuning);
     }

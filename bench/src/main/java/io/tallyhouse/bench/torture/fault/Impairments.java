@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Gives one node's process a wrong clock, or a slow or full disk, and leaves the machine alone. It needs Linux and a C
@@ -35,7 +36,11 @@ public final class Impairments {
 
     /** Takes effect when the node next starts. */
     public static Impairments install(LocalCluster cluster, ClusterFile.Entry node) throws IOException {
-        Path disk = Path.of(node.dir());
+        return install(Path.of(node.dir()), variables -> cluster.setEnvironment(node.id(), variables));
+    }
+
+    /** For the process that is started with the variables given to {@code environment}. */
+    static Impairments install(Path disk, Consumer<Map<String, String>> environment) throws IOException {
         Path library = disk.resolveSibling("impairments.so");
         if (!Files.exists(library)) {
             Path source = disk.resolveSibling("impairments.c");
@@ -44,13 +49,11 @@ public final class Impairments {
             Machine.run("cc", "-O2", "-shared", "-fPIC", "-o", library.toString(), source.toString(), "-ldl");
         }
         Path controls = Files.write(
-                disk.resolveSibling(node.id() + ".controls"), new byte[Control.values().length * Long.BYTES]);
-        cluster.setEnvironment(
-                node.id(),
-                Map.of(
-                        "LD_PRELOAD", library.toString(),
-                        "TALLYHOUSE_IMPAIRMENTS", controls.toString(),
-                        "TALLYHOUSE_IMPAIRED_DISK", disk.toString()));
+                disk.resolveSibling(disk.getFileName() + ".controls"), new byte[Control.values().length * Long.BYTES]);
+        environment.accept(Map.of(
+                "LD_PRELOAD", library.toString(),
+                "TALLYHOUSE_IMPAIRMENTS", controls.toString(),
+                "TALLYHOUSE_IMPAIRED_DISK", disk.toString()));
         return new Impairments(controls);
     }
 
