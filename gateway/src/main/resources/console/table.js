@@ -55,7 +55,7 @@ function schema({ head }) {
   return card("Columns", grid(columns, head.schema.fields), h("code.muted", head.location));
 }
 
-/** Newest first. Ids count up by one, so a page is a range of them. */
+/** Newest first. Ids count up by one between the gaps that rebuilds leave, so a page is a range of them. */
 function snapshots({ head, read, snapshotLink }) {
   const summary = (title, name) => numeric(title, (snapshot) => count(snapshot.summary[name]));
   const columns = [
@@ -69,7 +69,9 @@ function snapshots({ head, read, snapshotLink }) {
     summary("Total rows", "total-records"),
   ];
   const page = async (newest = head["snapshot-id"]) => {
-    const after = Math.max(0, newest - PAGE_SIZE);
+    const start = Math.max(0, newest - PAGE_SIZE);
+    const gap = head["skipped-snapshot-ids"]?.find(([first, last]) => first <= start && start <= last);
+    const after = gap ? gap[0] - 1 : start;
     const reply = await read("snapshots", { after, pageSize: PAGE_SIZE });
     const shown = reply.snapshots.filter((snapshot) => snapshot["snapshot-id"] <= newest).reverse();
     return { content: grid(columns, shown, "No snapshots."), next: after >= head["oldest-snapshot-id"] && after };

@@ -6,6 +6,7 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
 
 /** A catalog shard: hands each request to the machine of its {@link ShardSection}. */
 public record ShardMachine(StateMachine tables, StateMachine home) implements StateMachine {
@@ -19,6 +20,12 @@ public record ShardMachine(StateMachine tables, StateMachine home) implements St
     @Override
     public ByteString query(ByteString query, LogPosition position, Rows rows) {
         return machineFor(query).query(query.substring(1), position, rows);
+    }
+
+    @Override
+    public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+        tables.rebuilt(gap, position, rows);
+        home.rebuilt(gap, position, rows);
     }
 
     private StateMachine machineFor(ByteString request) {

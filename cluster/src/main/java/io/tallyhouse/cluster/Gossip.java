@@ -11,6 +11,7 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 
@@ -41,6 +42,8 @@ final class Gossip {
             return switch (call.getKindCase()) {
                 case HEARTBEAT -> completedFuture(hear(node, call.getHeartbeat()));
                 case MAP -> inBackground(() -> keeper.adopt(call.getMap()));
+                case FETCH_MAP ->
+                    completedFuture(StoredMaps.toStored(keeper.topology()).toByteString());
                 case VOUCH -> inBackground(vouch);
                 case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the cluster call");
             };
@@ -61,6 +64,15 @@ final class Gossip {
                 var _ = call(node.id(), ClusterCall.newBuilder().setMap(map), TIMEOUT);
             }
         }
+    }
+
+    /** Adopts the newest map of any node that answers. Blocks. */
+    void fetchNewest() {
+        List<CompletableFuture<ByteString>> asked = keeper.topology().nodes().stream()
+                .map(node -> call(node.id(), ClusterCall.newBuilder().setFetchMap(true), TIMEOUT)
+                        .exceptionally(_ -> ByteString.EMPTY))
+                .toList();
+        asked.forEach(map -> keeper.adopt(Futures.await(map)));
     }
 
     void vouch(String node) {

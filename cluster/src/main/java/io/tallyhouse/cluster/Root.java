@@ -3,6 +3,7 @@ package io.tallyhouse.cluster;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.cluster.wire.MapQuery;
 import io.tallyhouse.cluster.wire.RootCommand;
+import io.tallyhouse.cluster.wire.StoredMap;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.replication.Groups;
@@ -17,7 +18,13 @@ record Root(Groups groups, MapKeeper keeper, Gossip gossip) {
         MapQuery query = MapQuery.newBuilder()
                 .setKnownVersion(keeper.topology().version())
                 .build();
-        keeper.adopt(Futures.await(groups.query(Groups.ROOT, query.toByteString())));
+        ByteString news = Futures.await(groups.query(Groups.ROOT, query.toByteString()));
+        if (StoredMaps.parse(StoredMap.parser(), news).getAwaitsNewest()) {
+            gossip.fetchNewest();
+            propose(RootCommand.newBuilder().setNewest(StoredMaps.toStored(keeper.topology())));
+        } else {
+            keeper.adopt(news);
+        }
         return keeper.topology();
     }
 
@@ -36,11 +43,15 @@ record Root(Groups groups, MapKeeper keeper, Gossip gossip) {
     /** False if the version that was edited is no longer the latest. */
     boolean replace(Topology edited) {
         Topology next = edited.asNextVersion();
-        RootCommand command =
-                RootCommand.newBuilder().setReplace(StoredMaps.toStored(next)).build();
-        ByteString result = Futures.await(groups.propose(Groups.ROOT, command.toByteString()));
+        return propose(RootCommand.newBuilder().setReplace(StoredMaps.toStored(next)))
+                .equals(next);
+    }
+
+    private Topology propose(RootCommand.Builder command) {
+        ByteString result =
+                Futures.await(groups.propose(Groups.ROOT, command.build().toByteString()));
         gossip.spread(result);
         keeper.adopt(result);
-        return StoredMaps.parse(result).equals(next);
+        return StoredMaps.parse(result);
     }
 }

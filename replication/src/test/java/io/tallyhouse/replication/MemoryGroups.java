@@ -19,7 +19,7 @@ public final class MemoryGroups implements Groups {
 
     private static final class Group {
         private final StateMachine machine;
-        private final MemoryRows rows = new MemoryRows();
+        private MemoryRows rows = new MemoryRows();
         private long index;
 
         Group(StateMachine machine) {
@@ -48,6 +48,18 @@ public final class MemoryGroups implements Groups {
     /** Look at them only while no request runs. */
     public MemoryRows rows(int group) {
         return groups.get(group).rows;
+    }
+
+    /** Copies a group's rows. Running the result rebuilds the group from that copy, as often as the test likes. */
+    public Runnable saveForRebuild(int group) {
+        Group target = groups.get(group);
+        MemoryRows saved = copyOf(target.rows);
+        long savedAtMs = logTimeMs.get();
+        return () -> {
+            target.rows = copyOf(saved);
+            target.machine.rebuilt(
+                    Duration.ofMillis(logTimeMs.get() - savedAtMs), position(++target.index), target.rows);
+        };
     }
 
     /** Moves log time, which starts at zero, and wall time together. */
@@ -105,6 +117,12 @@ public final class MemoryGroups implements Groups {
     @Override
     public Set<Integer> ledHere() {
         return Set.copyOf(groups.keySet());
+    }
+
+    private static MemoryRows copyOf(MemoryRows rows) {
+        MemoryRows copy = new MemoryRows();
+        rows.keys().forEach(key -> copy.put(key, rows.get(key)));
+        return copy;
     }
 
     private LogPosition position(long index) {

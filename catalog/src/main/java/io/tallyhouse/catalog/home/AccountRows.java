@@ -67,7 +67,7 @@ final class AccountRows {
                         tenant,
                         account.toBuilder()
                                 .setRetention(retention)
-                                .setRetentionVersion(account.getRetentionVersion() + 1),
+                                .setRetentionVersion(HomeRows.idFloor(rows).next(account.getRetentionVersion())),
                         rows)
                 .build();
     }
@@ -80,11 +80,11 @@ final class AccountRows {
         }
         List<Integer> shards = ShardSubsets.grown(
                 tenant, account.getShardsList(), account.getNamedTables(), allocation.getShardsList());
-        long serial = account.getNextSerial();
+        long serial = account.getNextSerial() + HomeRows.idFloor(rows).value();
         return put(
                         tenant,
                         account.toBuilder()
-                                .setNextSerial(serial + 1)
+                                .setNextSerial(account.getNextSerial() + 1)
                                 .clearShards()
                                 .addAllShards(shards),
                         rows)
@@ -94,9 +94,27 @@ final class AccountRows {
                 .build();
     }
 
-    static void countNamedTables(int tenant, int change, WritableRows rows) {
-        Account account = get(tenant, rows).orElseThrow();
-        put(tenant, account.toBuilder().setNamedTables(account.getNamedTables() + change), rows);
+    static void countNamedTables(int tenant, int shard, int change, WritableRows rows) {
+        Account.Builder account = get(tenant, rows).orElseThrow().toBuilder();
+        // A rebuild may have lost the command that first chose this shard.
+        if (!account.getShardsList().contains(shard)) {
+            account.addShards(shard);
+        }
+        put(tenant, account.setNamedTables(account.getNamedTables() + change), rows);
+    }
+
+    static HomeReply after(int tenant, Rows rows) {
+        try (Rows.Cursor cursor = rows.scan(HomeKeys.contentsEnd(tenant), HomeKeys.contentsEnd(Integer.MAX_VALUE))) {
+            while (cursor.valid()) {
+                int next = HomeKeys.tenantOf(cursor.key());
+                HomeReply found = describe(next, rows);
+                if (next > tenant && found.hasAccount()) {
+                    return found.toBuilder().setTenant(next).build();
+                }
+                cursor.seek(HomeKeys.endOfTenant(next));
+            }
+        }
+        return HomeReply.getDefaultInstance();
     }
 
     /** Closes the account for good, and removes some of the tenant's other rows. */

@@ -1,13 +1,16 @@
 package io.tallyhouse.catalog.home;
 
-import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 
 /** The audit logs: rings of numbered rows. A tenant has two, so that a flood of DDL cannot push out an admin's act. */
 final class AuditRows {
@@ -17,6 +20,41 @@ final class AuditRows {
 
     /** The tenant number of the operator's own log, which the registry's shard keeps. */
     static final int CLUSTER = 0;
+
+    /** The newest entry's number, and the gaps that rebuilds have left before it. */
+    private record Numbering(long newest, IdLine ids) {
+        static Numbering read(int tenant, AuditEntry.Log log, Rows rows) {
+            ByteBuffer stored = ByteBuffer.wrap(
+                    Objects.requireNonNullElse(rows.get(HomeKeys.audit(tenant, log, 0)), new byte[Long.BYTES]));
+            long newest = stored.getLong();
+            IdLine ids = new IdLine(List.of());
+            while (stored.hasRemaining()) {
+                ids = ids.skipping(stored.getLong(), stored.getLong());
+            }
+            return new Numbering(newest, ids);
+        }
+
+        Numbering next(long floor) {
+            IdLine moved = floor > newest ? ids.skipping(newest, floor) : ids;
+            return new Numbering(moved.next(newest), moved);
+        }
+
+        long count() {
+            return ids.position(newest);
+        }
+
+        boolean keeps(long sequence) {
+            return sequence <= newest && !ids.isSkipped(sequence) && ids.position(sequence) > count() - KEPT_ENTRIES;
+        }
+
+        byte[] toBytes() {
+            ByteBuffer stored = ByteBuffer.allocate(
+                            Long.BYTES * (1 + 2 * ids.gaps().size()))
+                    .putLong(newest);
+            ids.gaps().forEach(gap -> stored.putLong(gap.getAfter()).putLong(gap.getThrough()));
+            return stored.array();
+        }
+    }
 
     private AuditRows() {}
 
@@ -33,14 +71,15 @@ final class AuditRows {
     }
 
     static AuditEntry add(int tenant, AuditEntry.Builder act, LogPosition position, WritableRows rows) {
-        long sequence = newest(tenant, act.getLog(), rows) + 1;
-        AuditEntry entry = act.setSequence(sequence)
+        Numbering numbering = Numbering.read(tenant, act.getLog(), rows)
+                .next(HomeRows.idFloor(rows).value());
+        AuditEntry entry = act.setSequence(numbering.newest())
                 .setTimeMs(position.wallTimeMs())
                 .setSubject(shortened(act.getSubject()))
                 .setDetail(shortened(act.getDetail()))
                 .build();
-        rows.put(HomeKeys.audit(tenant, act.getLog(), 0), Longs.toByteArray(sequence));
-        put(tenant, entry, rows);
+        rows.put(HomeKeys.audit(tenant, act.getLog(), 0), numbering.toBytes());
+        put(tenant, entry, numbering, rows);
 
         return entry;
     }
@@ -52,10 +91,11 @@ final class AuditRows {
         if (tenant != CLUSTER) {
             AccountRows.requireLive(tenant, rows);
         }
+        Numbering numbering = Numbering.read(tenant, entry.getLog(), rows);
         if (entry.getSequence() == 0) {
             entry = add(command, entry.toBuilder(), position, rows);
-        } else if (entry.getSequence() > newest(tenant, entry.getLog(), rows) - KEPT_ENTRIES) {
-            put(tenant, entry, rows);
+        } else if (numbering.keeps(entry.getSequence())) {
+            put(tenant, entry, numbering, rows);
         }
         return HomeReply.newBuilder().addAuditEntries(entry).build();
     }
@@ -63,8 +103,10 @@ final class AuditRows {
     /** A page ends where the ring does. */
     static HomeReply list(int tenant, AuditListing listing, Rows rows) {
         HomeReply.Builder reply = HomeReply.newBuilder();
-        long newest = newest(tenant, listing.getLog(), rows);
-        long after = Math.clamp(listing.getAfter(), Math.max(0, newest - KEPT_ENTRIES), newest);
+        Numbering numbering = Numbering.read(tenant, listing.getLog(), rows);
+        long newest = numbering.count();
+        long after =
+                Math.clamp(numbering.ids().position(listing.getAfter()), Math.max(0, newest - KEPT_ENTRIES), newest);
         long first = slot(after + 1);
         long count = Math.min(listing.getLimit(), newest - after);
         try (Rows.Cursor cursor = rows.scan(
@@ -87,17 +129,14 @@ final class AuditRows {
                 + text.substring(text.offsetByCodePoints(text.length(), -half));
     }
 
-    private static void put(int tenant, AuditEntry entry, WritableRows rows) {
-        rows.put(HomeKeys.audit(tenant, entry.getLog(), slot(entry.getSequence())), entry.toByteArray());
-    }
-
-    private static long newest(int tenant, AuditEntry.Log log, Rows rows) {
-        byte[] counter = rows.get(HomeKeys.audit(tenant, log, 0));
-        return counter == null ? 0 : Longs.fromByteArray(counter);
+    private static void put(int tenant, AuditEntry entry, Numbering numbering, WritableRows rows) {
+        rows.put(
+                HomeKeys.audit(tenant, entry.getLog(), slot(numbering.ids().position(entry.getSequence()))),
+                entry.toByteArray());
     }
 
     /** A new entry overwrites the oldest, so a full log costs what an empty one does, and leaves no tombstones. */
-    private static long slot(long sequence) {
-        return (sequence - 1) % KEPT_ENTRIES + 1;
+    private static long slot(long position) {
+        return (position - 1) % KEPT_ENTRIES + 1;
     }
 }

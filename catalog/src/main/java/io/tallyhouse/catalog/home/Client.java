@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.home;
 
+import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.model.access.TenantRole;
@@ -18,7 +19,7 @@ public record Client(Tenant tenant, String credential, TenantRole role, long sec
     public static final String FIRST = "default";
 
     private static final Pattern ID =
-            Pattern.compile("th-([1-9][0-9]{0,4})-([1-9][0-9]{0,8})(?:-(" + NameRules.SHORT_NAME + "))?");
+            Pattern.compile("th-([1-9][0-9]{0,4})-([1-9][0-9]{0,9})(?:-(" + NameRules.SHORT_NAME + "))?");
 
     /** Where a client id leads. It names the home shard, so that signing in needs no registry. */
     record Address(int homeShard, int tenant, String credential) {}
@@ -44,7 +45,7 @@ public record Client(Tenant tenant, String credential, TenantRole role, long sec
 
     static Optional<Address> address(String clientId) {
         Matcher id = ID.matcher(clientId);
-        return id.matches()
+        return id.matches() && Ints.tryParse(id.group(2)) != null
                 ? Optional.of(new Address(
                         Integer.parseInt(id.group(1)),
                         Integer.parseInt(id.group(2)),

@@ -27,9 +27,10 @@ public final class Home implements AutoCloseable {
     private final Namespaces namespaces;
     private final Names names;
     private final Sweeper sweeper;
+    private final Review review;
     private final Duration requestKeyLifetime;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofVirtual().name("home-sweeper").factory());
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            2, Thread.ofVirtual().name("home-sweeper").factory());
 
     Home(
             Groups groups,
@@ -51,6 +52,7 @@ public final class Home implements AutoCloseable {
         names = new HomeNames(
                 settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)), maxTables);
         sweeper = new Sweeper(shards, settler, chores);
+        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), clusterShards);
     }
 
     /** Also starts sweeping the shards that this node leads. */
@@ -71,6 +73,7 @@ public final class Home implements AutoCloseable {
                 wait -> LockSupport.parkNanos(wait.toNanos()));
         long intervalMs = SWEEP_INTERVAL.toMillis();
         home.timer.scheduleWithFixedDelay(home.sweeper::sweep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        home.timer.scheduleWithFixedDelay(home.review::runIfWanted, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         return home;
     }
 
@@ -101,6 +104,10 @@ public final class Home implements AutoCloseable {
     /** How long a resend is sure to get the first answer. */
     public Duration requestKeyLifetime() {
         return requestKeyLifetime;
+    }
+
+    Review review() {
+        return review;
     }
 
     Sweeper sweeper() {

@@ -30,6 +30,8 @@ final class HomeKeys {
     private static final int CHORE = 0xC2;
     private static final int LIMITS = 0xC3;
     private static final int LIMITS_VERSION = 0xC4;
+    private static final int ID_FLOOR = 0xC5;
+    private static final int REVIEW_WANTED = 0xC6;
 
     private HomeKeys() {}
 
@@ -44,6 +46,11 @@ final class HomeKeys {
 
     static byte[] contentsEnd(int tenant) {
         return start(tenant, LAST_TENANT);
+    }
+
+    /** Above its rows in every section of the shard. */
+    static byte[] endOfTenant(int tenant) {
+        return start(tenant, 0xFF);
     }
 
     static byte[] namespacesIn(int tenant, List<String> parent) {
@@ -70,7 +77,7 @@ final class HomeKeys {
         return start(tenant, KEYRING);
     }
 
-    /** Slots count from one. Slot zero holds the newest entry's number. */
+    /** Slots count from one. Slot zero holds the newest entry's number, and then any gaps. */
     static byte[] audit(int tenant, AuditEntry.Log log, long slot) {
         return Bytes.concat(start(tenant, AUDIT), new byte[] {(byte) log.getNumber()}, Longs.toByteArray(slot));
     }
@@ -90,6 +97,19 @@ final class HomeKeys {
     /** Just above every tenant's limits. */
     static byte[] limitsVersion() {
         return start(SHARD_WIDE, LIMITS_VERSION);
+    }
+
+    static byte[] idFloor() {
+        return start(SHARD_WIDE, ID_FLOOR);
+    }
+
+    static byte[] reviewWanted() {
+        return start(SHARD_WIDE, REVIEW_WANTED);
+    }
+
+    /** The tenant whose row this is, in any section of the shard. */
+    static int tenantOf(byte[] key) {
+        return Ints.fromByteArray(key);
     }
 
     static byte[] chore(ChoreId id) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -11,6 +12,7 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -29,6 +31,14 @@ public final class HomeMachine implements StateMachine {
     public ByteString query(ByteString encoded, LogPosition position, Rows rows) {
         HomeQuery query = HomeRows.parse(HomeQuery.parser(), encoded.toByteArray());
         return reply(() -> answer(query, position, rows));
+    }
+
+    @Override
+    public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+        rows.put(
+                HomeKeys.idFloor(), HomeRows.idFloor(rows).raised(gap, position).toBytes());
+        RegistryRows.skipTenantIds(gap, position, rows);
+        ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, position, rows);
     }
 
     private static HomeReply runOnce(HomeCommand command, LogPosition position, WritableRows rows) {
@@ -76,6 +86,9 @@ public final class HomeMachine implements StateMachine {
             case RESERVE -> NameRows.reserve(command, position, rows);
             case SETTLE -> NameRows.settle(command, position, rows);
             case CLAIM_CHORES -> ChoreRows.claim(command.getKeyLifetimeMs(), position, rows);
+            case ASK_FOR_REVIEW -> ReviewRows.ask(position, rows);
+            case FINISH_REVIEW -> ReviewRows.finish(command.getFinishReview(), rows);
+            case REINSTATE -> RegistryRows.reinstate(command.getReinstate(), position, rows);
             case FINISH_CHORE -> ChoreRows.finish(command.getFinishChore(), rows);
             // A replica that is too old for a command must halt, not go on without it.
             case ACTION_NOT_SET -> throw new IllegalStateException("unknown home shard command");
@@ -117,6 +130,8 @@ public final class HomeMachine implements StateMachine {
                         .orElseGet(() -> NameRows.check(query.getRehearse().getReserve(), rows));
             case NAME -> NameRows.find(tenant, query.getName(), rows);
             case NAMES -> NameRows.list(tenant, query.getNames(), rows);
+            case REVIEW_WANTED -> ReviewRows.wanted(rows);
+            case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
             case CHORES_DUE -> ChoreRows.anyDue(position, rows);
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown home shard query");
         };

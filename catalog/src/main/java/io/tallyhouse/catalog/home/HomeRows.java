@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.Rows;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -41,6 +42,10 @@ final class HomeRows {
         try (Rows.Cursor cursor = rows.scan(prefix, HomeKeys.endOfNames(prefix))) {
             return cursor.valid() ? Optional.of(cursor.value()) : Optional.empty();
         }
+    }
+
+    static IdFloor idFloor(Rows rows) {
+        return IdFloor.of(rows.get(HomeKeys.idFloor()));
     }
 
     static <T> T parse(Parser<T> parser, byte[] bytes) {

@@ -155,7 +155,8 @@ final class KeyringRows {
                 credential.clearPrevious();
             }
         }
-        return keyring;
+        return keyring.setLastSerial(
+                Math.max(keyring.getLastSerial(), HomeRows.idFloor(rows).value()));
     }
 
     /** Serials follow the clock, so that a catalog restored from a backup does not issue one again. */

@@ -53,7 +53,9 @@ final class LimitRows {
     }
 
     private static void advanceVersion(WritableRows rows) {
-        rows.put(HomeKeys.limitsVersion(), Longs.toByteArray(version(rows) + 1));
+        rows.put(
+                HomeKeys.limitsVersion(),
+                Longs.toByteArray(HomeRows.idFloor(rows).next(version(rows))));
     }
 
     private static long version(Rows rows) {

@@ -89,7 +89,8 @@ final class NameRows {
                 settleName(change, change.getTo(), applied, rows);
             }
             if (applied && change.hasFrom() != change.hasTo()) {
-                AccountRows.countNamedTables(change.getTenant(), change.hasTo() ? 1 : -1, rows);
+                AccountRows.countNamedTables(
+                        change.getTenant(), change.getTable().getShard(), change.hasTo() ? 1 : -1, rows);
             }
             if (applied) {
                 AuditRows.add(change.getTenant(), act(change), position, rows);

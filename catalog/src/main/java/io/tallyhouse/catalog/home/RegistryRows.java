@@ -7,21 +7,61 @@ import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 
 /** The registry, which keeps tenants' names unique and issues their ids. Only operators' requests reach it. */
 final class RegistryRows {
+    private static final long FIRST_RELEASE_SECONDS =
+            Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
+    /** These bounds leave room in a tenant id's 31 bits for a hundred rebuilds, whatever the clock says. */
+    private static final long MOST_SECONDS = 1_000_000_000;
+
+    private static final long MOST_SKIPPED = 10_000_000;
+    private static final long LEAST_SKIPPED = 100_000;
+    private static final long MOST_TENANTS_PER_SECOND = 100;
+
     private RegistryRows() {}
+
+    /** Tenant ids are too short for an {@link IdFloor}, but follow the clock for the same reason, at one a second. */
+    static void skipTenantIds(Duration gap, LogPosition position, WritableRows rows) {
+        long byClock = Math.min(position.wallTimeMs() / 1000 - FIRST_RELEASE_SECONDS, MOST_SECONDS);
+        long skipped =
+                Math.clamp(LEAST_SKIPPED + gap.toSeconds() * MOST_TENANTS_PER_SECOND, LEAST_SKIPPED, MOST_SKIPPED);
+        rows.put(
+                HomeKeys.lastTenant(),
+                Ints.toByteArray(Ints.saturatedCast(Math.max(lastTenant(rows), byClock) + skipped)));
+    }
+
+    /** Registers a tenant that a rebuild has lost, and makes both of its rows agree on whether it is suspended. */
+    static HomeReply reinstate(Registration atHome, LogPosition position, WritableRows rows) {
+        Registration.Builder found = get(atHome.getName(), rows).orElse(atHome).toBuilder();
+        if (found.getTenant() != atHome.getTenant()) {
+            // Another tenant has the name. Under this one, the operator can at least see and delete it.
+            return reinstate(
+                    atHome.toBuilder().setName(atHome.getName() + "-recovered").build(), position, rows);
+        }
+        if (found.getSuspension().getVersion() > atHome.getSuspension().getVersion()) {
+            ChoreRows.add(Chore.newBuilder().setSpreadSuspension(found), 0, position, rows);
+        } else {
+            found.setSuspension(atHome.getSuspension());
+        }
+        return put(found, rows);
+    }
 
     /** Starts a tenant, or takes over from a create that was cut short or whose reply was lost. */
     static HomeReply register(Registration wanted, WritableRows rows) {
         Optional<Registration> existing = get(wanted.getName(), rows);
         if (existing.isEmpty()) {
-            byte[] last = rows.get(HomeKeys.lastTenant());
-            int tenant = last == null ? 1 : Math.incrementExact(Ints.fromByteArray(last));
+            if (lastTenant(rows) == Integer.MAX_VALUE) {
+                throw Failure.FORBIDDEN.because("the cluster has used all tenant ids");
+            }
+            int tenant = lastTenant(rows) + 1;
             rows.put(HomeKeys.lastTenant(), Ints.toByteArray(tenant));
             return put(wanted.toBuilder().setTenant(tenant).setGeneration(1), rows);
         }
@@ -33,11 +73,11 @@ final class RegistryRows {
         if (found.getState() == Registration.State.ACTIVE && !resent) {
             throw Failure.ALREADY_EXISTS.because("tenant " + found.getName() + " already exists");
         }
-        return put(withSecret(found, wanted.getSecretSha256()), rows);
+        return put(withSecret(found, wanted.getSecretSha256(), rows), rows);
     }
 
     static HomeReply replaceSecret(Registration wanted, WritableRows rows) {
-        return put(withSecret(notDeleting(require(wanted.getName(), rows)), wanted.getSecretSha256()), rows);
+        return put(withSecret(notDeleting(require(wanted.getName(), rows)), wanted.getSecretSha256(), rows), rows);
     }
 
     /** Lets a secret be handed out, unless another has been set since. */
@@ -62,7 +102,8 @@ final class RegistryRows {
         Registration.Builder found = notDeleting(require(wanted.getName(), rows)).toBuilder();
         if (found.getSuspension().getSuspended() != wanted.getSuspension().getSuspended()) {
             found.setSuspension(wanted.getSuspension().toBuilder()
-                    .setVersion(found.getSuspension().getVersion() + 1));
+                    .setVersion(
+                            HomeRows.idFloor(rows).next(found.getSuspension().getVersion())));
             ChoreRows.add(Chore.newBuilder().setSpreadSuspension(found), ChoreRows.LEASE_MS, position, rows);
         }
         return put(found, rows);
@@ -99,10 +140,17 @@ final class RegistryRows {
         return registration;
     }
 
-    private static Registration.Builder withSecret(Registration found, ByteString secretSha256) {
+    private static int lastTenant(Rows rows) {
+        byte[] last = rows.get(HomeKeys.lastTenant());
+        return last == null ? 0 : Ints.fromByteArray(last);
+    }
+
+    private static Registration.Builder withSecret(Registration found, ByteString secretSha256, Rows rows) {
         return found.getSecretSha256().equals(secretSha256)
                 ? found.toBuilder()
-                : found.toBuilder().setSecretSha256(secretSha256).setGeneration(found.getGeneration() + 1);
+                : found.toBuilder()
+                        .setSecretSha256(secretSha256)
+                        .setGeneration(HomeRows.idFloor(rows).next(found.getGeneration()));
     }
 
     static Registration require(String name, Rows rows) {

@@ -31,6 +31,7 @@ record Settler(HomeShards shards, TableLifecycle lifecycle, Consumer<Duration> p
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
+    private static final Duration FURTHEST_DEADLINE = Duration.ofMinutes(1);
     private static final int MAX_ATTEMPTS = 40;
 
     static TableId table(int tenant, TableHandle handle) {
@@ -58,12 +59,12 @@ record Settler(HomeShards shards, TableLifecycle lifecycle, Consumer<Duration> p
         TableId table = table(change.getTenant(), change.getTable());
         Naming naming = lifecycle.naming(table);
         if (!isDecided(change, naming)) {
-            if (naming.logTimeMs() <= change.getDeadlineMs()) {
+            if (mayStillCome(change, naming)) {
                 return false;
             }
             // A read only estimates the time. It takes a log entry to shut the step out.
             naming = lifecycle.settledNaming(table);
-            if (!isDecided(change, naming) && naming.logTimeMs() <= change.getDeadlineMs()) {
+            if (!isDecided(change, naming) && mayStillCome(change, naming)) {
                 return false;
             }
         }
@@ -93,12 +94,20 @@ record Settler(HomeShards shards, TableLifecycle lifecycle, Consumer<Duration> p
         }
     }
 
+    /** A deadline far ahead was set before a rebuild took the shard's time back, and its step is lost. */
+    private static boolean mayStillCome(NameChange change, Naming naming) {
+        long leftMs = change.getDeadlineMs() - naming.logTimeMs();
+        return leftMs >= 0 && leftMs <= FURTHEST_DEADLINE.toMillis();
+    }
+
     private static boolean isDecided(NameChange change, Naming naming) {
         return isApplied(change, naming) || naming.version() != change.getNameVersion();
     }
 
     /** While its names are reserved, nothing else can give the table its new one, or take its old one. */
     private static boolean isApplied(NameChange change, Naming naming) {
-        return naming.name().equals(change.hasTo() ? Optional.of(change.getTo()) : Optional.empty());
+        return change.hasTo()
+                ? naming.name().equals(Optional.of(change.getTo()))
+                : !naming.name().equals(Optional.of(change.getFrom()));
     }
 }

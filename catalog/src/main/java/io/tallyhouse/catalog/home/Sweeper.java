@@ -55,6 +55,10 @@ record Sweeper(HomeShards shards, Settler settler, TenantChores tenants) {
                 tenants.spreadSuspension(chore.getSpreadSuspension());
                 yield true;
             }
+            case ASK_FOR_REVIEW -> {
+                shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
+                yield true;
+            }
             case FORGET_KEY, WORK_NOT_SET -> throw new IllegalStateException("not a sweeper's chore: " + chore);
         };
         if (done) {

@@ -120,7 +120,7 @@ public final class Tenants {
         return registrations(after, limit, Tenants::tenant);
     }
 
-    private <T> Page<T> registrations(String after, int limit, Function<Registration, T> view) {
+    <T> Page<T> registrations(String after, int limit, Function<Registration, T> view) {
         HomeReply listed = shards.query(
                 HomeShards.REGISTRY,
                 HomeQuery.newBuilder()
@@ -173,7 +173,7 @@ public final class Tenants {
         return HomeCommand.newBuilder().setKey(RequestKey.newBuilder().setKey(wanted.getName() + " " + hash));
     }
 
-    private Client enrol(Registration registered) {
+    Client enrol(Registration registered) {
         Enrolment.Builder enrolment = Enrolment.newBuilder()
                 .setRegistration(registered)
                 .setFirstSerial(random.nextLong(TableId.MAX_SERIAL / 2));

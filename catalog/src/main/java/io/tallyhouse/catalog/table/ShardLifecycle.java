@@ -14,13 +14,21 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
+import java.util.List;
 import java.util.Optional;
 
 /** Creates, renames and drops tables in their shards. */
 record ShardLifecycle(ShardClient shards) implements TableLifecycle {
+    private static final int TABLES_PER_PAGE = 500;
+
     @Override
     public Naming naming(TableId table) {
         return naming(shards.read(query(target(table)).setNaming(Nothing.getDefaultInstance())));
+    }
+
+    @Override
+    public List<TableId> tables(int shard, Optional<TableId> after) {
+        return new ShardInventory(shards).tables(shard, after, TABLES_PER_PAGE);
     }
 
     @Override
@@ -83,6 +91,7 @@ record ShardLifecycle(ShardClient shards) implements TableLifecycle {
         return new Naming(
                 head.hasName() ? Optional.of(head.getName()) : Optional.empty(),
                 head.getNameVersion(),
+                head.getIsView(),
                 reply.getTimeMs());
     }
 }

@@ -4,6 +4,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,7 +16,10 @@ public interface TableLifecycle {
      * @param name empty if the table is absent, staged or dropped
      * @param version zero if it is absent or staged; each naming, rename and drop adds one
      */
-    record Naming(Optional<TableName> name, long version, long logTimeMs) {}
+    record Naming(Optional<TableName> name, long version, boolean view, long logTimeMs) {}
+
+    /** A page of the shard's tables and views, dropped ones included. It is empty after the last. */
+    List<TableId> tables(int shard, Optional<TableId> after);
 
     /** A linearizable read. Its log time is an estimate, good for choosing a deadline but not for proving it passed. */
     Naming naming(TableId table);

@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.catalog.table.state.TableMachine;
@@ -45,8 +46,7 @@ public final class MemoryCatalog {
     /** @param storeSeenByCatalog lets a test stall or fail the checks of a commit */
     public MemoryCatalog(Settings settings, UnaryOperator<ObjectStore> storeSeenByCatalog) {
         for (int shard = 1; shard <= SHARDS; shard++) {
-            // No request here is for the home section.
-            groups.host(shard, new ShardMachine(new TableMachine(), new TableMachine()));
+            groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine()));
         }
         shards = new TableShards(groups, () -> SHARDS, storeSeenByCatalog.apply(store), settings);
     }

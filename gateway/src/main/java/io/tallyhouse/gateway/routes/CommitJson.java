@@ -42,7 +42,10 @@ final class CommitJson {
         SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder()
                 .setOperation(operation(body.text("operation")))
                 .putAllSummary(body.textMap("summary"));
-        Commit.Builder commit = Commit.newBuilder().setSchemaId(schemaId).addAllKeys(keys);
+        Commit.Builder commit = Commit.newBuilder()
+                .setSchemaId(schemaId)
+                .setLayoutVersion(layout.definition().getVersion())
+                .addAllKeys(keys);
         for (JsonNode json : body.list("add-files", JsonNode::isObject, "objects")) {
             Fields file = new Fields(json);
             FileEntry entry;

@@ -12,6 +12,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.IdGap;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableStatistics;
@@ -42,6 +43,7 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
             json.writeStringField("location", table.id().location());
             json.writeNumberField("shard", table.id().shard());
             json.writeNumberField("oldest-snapshot-id", head.getFloor());
+            writeGaps(head, json);
             writeTotals(head, json);
             json.writeFieldName("schema");
             SchemaParser.toJson(schema, json);
@@ -50,6 +52,16 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
             json.writeEndObject();
         });
         return node.namingLeader(table.id(), response);
+    }
+
+    private static void writeGaps(Head head, JsonGenerator json) throws IOException {
+        if (head.getGapsCount() > 0) {
+            json.writeArrayFieldStart("skipped-snapshot-ids");
+            for (IdGap gap : head.getGapsList()) {
+                json.writeArray(new long[] {gap.getAfter() + 1, gap.getThrough()}, 0, 2);
+            }
+            json.writeEndArray();
+        }
     }
 
     private Response statistics(TableRef table) {

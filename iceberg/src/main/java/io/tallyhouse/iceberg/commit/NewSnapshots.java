@@ -52,7 +52,8 @@ final class NewSnapshots {
             throw Failure.UNSUPPORTED.because("staged snapshots are not supported: a new snapshot must become 'main'");
         }
         overtakenBy = mayBeRenumbered(request)
-                ? Math.max(0, listing.snapshotId() + 1 - added.getFirst().sequenceNumber())
+                ? Math.max(
+                        0, listing.lastSequenceNumber() + 1 - added.getFirst().sequenceNumber())
                 : 0;
         checkLine(before);
     }
@@ -97,7 +98,7 @@ final class NewSnapshots {
         }
         if (removesMain) {
             SnapshotDraft.Builder draft = SnapshotDraft.newBuilder();
-            diff.compare(current, List.of(), listing.snapshotId() + 1, draft);
+            diff.compare(current, List.of(), listing.lastSequenceNumber() + 1, draft);
             drafts.add(replacing(draft));
         }
         return drafts;
@@ -137,7 +138,7 @@ final class NewSnapshots {
 
     private void checkLine(Optional<Long> head) {
         Optional<Long> parent = head;
-        long id = listing.snapshotId();
+        long id = listing.lastSequenceNumber();
         Set<Long> seen = new HashSet<>();
         for (org.apache.iceberg.Snapshot snapshot : added) {
             boolean startsAfresh = snapshot.parentId() == null && seen.isEmpty();

@@ -60,7 +60,9 @@ final class SnapshotDrafts {
         if (snapshot.snapshotId() == snapshot.sequenceNumber()) {
             return 0;
         }
-        if (snapshot.snapshotId() < SnapshotIds.MIN_ALIAS) {
+        if (snapshot.snapshotId() < SnapshotIds.MIN_ALIAS
+                || (snapshot.sequenceNumber() >= SnapshotIds.MIN_ALIAS
+                        && Math.abs(snapshot.snapshotId() - snapshot.sequenceNumber()) < SnapshotIds.MIN_ALIAS)) {
             throw Failure.INVALID.because(
                     "snapshot id %d could collide with the table's own: use the sequence number, or a random id of at least %d"
                             .formatted(snapshot.snapshotId(), SnapshotIds.MIN_ALIAS));

@@ -7,6 +7,8 @@ import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
@@ -34,7 +36,7 @@ public final class Histories {
     private final Tables tables;
     private final int maxListed;
     private final long maxLineBytes;
-    private final Cache<TableId, History> cache;
+    private final Cache<TableEra, History> cache;
 
     public Histories(Tables tables, long cacheBytes, int maxListed) {
         this.tables = tables;
@@ -42,36 +44,42 @@ public final class Histories {
         this.maxLineBytes = cacheBytes / 2;
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
-                .weigher((TableId _, History history) -> weight(history))
+                .weigher((TableEra _, History history) -> weight(history))
                 .build();
     }
 
     /** The line ends at the version's snapshot. It starts above the floor if older ones are gone or do not fit. */
-    History of(TableId table, TableVersion version, Collection<Long> taggedIds) {
+    History of(TableId table, TableVersion version, Definition definition) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
-        History known = Objects.requireNonNullElse(cache.getIfPresent(table), NONE);
-        long first = Math.max(version.floor(), version.snapshotId() - maxListed + 1);
-        List<ListedSnapshot> line = line(table, known, first, version.snapshotId());
+        TableEra era = TableEra.of(table, definition);
+        IdLine ids = IdLine.of(definition);
+        History known = Objects.requireNonNullElse(cache.getIfPresent(era), NONE);
+        long first = Math.max(version.floor(), ids.firstOfLast(maxListed, version.snapshotId()));
+        List<ListedSnapshot> line = line(table, ids, known, first, version.snapshotId());
         History history = new History(
                 first,
                 line,
-                tagged(table, known.tagged(), taggedIds, line.getFirst().id()));
+                tagged(
+                        table,
+                        known.tagged(),
+                        definition.getTagsMap().values(),
+                        line.getFirst().id()));
         if (known.line().isEmpty() || known.line().getLast().id() < version.snapshotId() || first <= known.floor()) {
-            cache.put(table, history);
+            cache.put(era, history);
         }
         return history;
     }
 
-    private List<ListedSnapshot> line(TableId table, History known, long first, long last) {
+    private List<ListedSnapshot> line(TableId table, IdLine ids, History known, long first, long last) {
         List<ListedSnapshot> line = new ArrayList<>();
         if (known.floor() <= first) {
             known.line().stream()
                     .filter(snapshot -> snapshot.id() >= first && snapshot.id() <= last)
                     .forEach(line::add);
         }
-        long next = line.isEmpty() ? first : line.getLast().id() + 1;
+        long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {
             List<Snapshot> page =
                     tables.snapshots(TableRef.byId(table), next - 1, (int) Math.min(PAGE, last - next + 1));
@@ -84,7 +92,7 @@ public final class Histories {
             page.stream()
                     .filter(snapshot -> snapshot.getId() <= last)
                     .forEach(snapshot -> line.add(ListedSnapshot.of(table, snapshot)));
-            next = line.getLast().id() + 1;
+            next = ids.next(line.getLast().id());
             dropWhatDoesNotFit(line);
         }
         return line;

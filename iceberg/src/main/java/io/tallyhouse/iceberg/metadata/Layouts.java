@@ -85,7 +85,7 @@ public final class Layouts {
 
     private Map<Integer, String> parts(
             TableId table, DefinitionChange change, DefinitionPart.Kind kind, Collection<Integer> ids) {
-        Map<Integer, String> found = parts.get(table, kind, ids);
+        Map<Integer, String> found = parts.get(TableEra.of(table, change.getNext()), kind, ids);
         change.getAddedPartsList().stream()
                 .filter(part -> part.getKind() == kind && ids.contains(part.getId()))
                 .forEach(part -> found.put(part.getId(), part.getJson()));

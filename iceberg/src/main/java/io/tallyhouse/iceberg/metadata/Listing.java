@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.metadata;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.io.IOException;
@@ -48,9 +49,17 @@ public record Listing(
         return line.isEmpty() ? 0 : line.getLast().id();
     }
 
+    /** The next snapshot's id is one more. */
+    public long lastSequenceNumber() {
+        return IdLine.of(definition).next(snapshotId()) - 1;
+    }
+
     public Optional<ListedSnapshot> snapshot(long id) {
         if (!line.isEmpty() && id >= line.getFirst().id() && id <= snapshotId()) {
-            return Optional.of(line.get((int) (id - line.getFirst().id())));
+            IdLine ids = IdLine.of(definition);
+            return Optional.of(line.get((int)
+                            (ids.position(id) - ids.position(line.getFirst().id()))))
+                    .filter(found -> found.id() == id);
         }
         return tagged.stream().filter(snapshot -> snapshot.id() == id).findAny();
     }

@@ -29,18 +29,18 @@ public final class Listings {
     }
 
     public Listing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
-        Histories.History history =
-                histories.of(table, version, definition.getTagsMap().values());
-        Map<Integer, String> schemas = parts.get(table, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
-        int hidden = addSchemas(table, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
+        TableEra era = TableEra.of(table, definition);
+        Histories.History history = histories.of(table, version, definition);
+        Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
+        int hidden = addSchemas(era, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
         if (hidden > 0) {
             TableVersion shorter = new TableVersion(
                     version.snapshotId(),
                     version.definitionVersion(),
                     history.line().get(hidden).id());
-            history = histories.of(table, shorter, definition.getTagsMap().values());
+            history = histories.of(table, shorter, definition);
         }
-        addSchemas(table, history.tagged(), schemas, Long.MAX_VALUE);
+        addSchemas(era, history.tagged(), schemas, Long.MAX_VALUE);
         Mappings.Mapping mapping = mappings.of(table, definition, schemas);
         return new Listing(
                 table,
@@ -52,13 +52,13 @@ public final class Listings {
                 history.tagged(),
                 writerMarkers,
                 schemas,
-                parts.get(table, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
-                parts.get(table, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()),
+                parts.get(era, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
+                parts.get(era, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()),
                 mapping.json());
     }
 
     /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */
-    private int addSchemas(TableId table, List<ListedSnapshot> snapshots, Map<Integer, String> schemas, long maxBytes) {
+    private int addSchemas(TableEra era, List<ListedSnapshot> snapshots, Map<Integer, String> schemas, long maxBytes) {
         long bytes = 0;
         for (int left = snapshots.size(); left > 0; left--) {
             int schemaId = snapshots.get(left - 1).schemaId();
@@ -66,7 +66,7 @@ public final class Listings {
                 if (bytes > maxBytes) {
                     return left;
                 }
-                schemas.putAll(parts.get(table, DefinitionPart.Kind.SCHEMA, List.of(schemaId)));
+                schemas.putAll(parts.get(era, DefinitionPart.Kind.SCHEMA, List.of(schemaId)));
                 bytes += schemas.getOrDefault(schemaId, "").length();
             }
         }

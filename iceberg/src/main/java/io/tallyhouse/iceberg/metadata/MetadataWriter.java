@@ -42,7 +42,7 @@ record MetadataWriter(Listing listing, JsonGenerator json) {
         json.writeNumberField("format-version", 2);
         json.writeStringField("table-uuid", listing.table().toString());
         json.writeStringField("location", listing.table().location());
-        json.writeNumberField("last-sequence-number", listing.snapshotId());
+        json.writeNumberField("last-sequence-number", listing.lastSequenceNumber());
         json.writeNumberField(
                 "last-updated-ms",
                 Math.max(

@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg.metadata;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
-import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import java.util.TreeMap;
 
 /** The JSON of schemas, specs and sort orders, which never change. */
 public final class Parts {
-    private record Key(TableId table, DefinitionPart.Kind kind, int id) {}
+    private record Key(TableEra era, DefinitionPart.Kind kind, int id) {}
 
     private static final int ENTRY_BYTES = 200;
 
@@ -30,11 +29,11 @@ public final class Parts {
     }
 
     /** Those of the ids that exist, in order. */
-    public NavigableMap<Integer, String> get(TableId table, DefinitionPart.Kind kind, Collection<Integer> ids) {
+    public NavigableMap<Integer, String> get(TableEra era, DefinitionPart.Kind kind, Collection<Integer> ids) {
         NavigableMap<Integer, String> found = new TreeMap<>();
         List<Integer> missing = new ArrayList<>();
         for (int id : ids) {
-            String json = cache.getIfPresent(new Key(table, kind, id));
+            String json = cache.getIfPresent(new Key(era, kind, id));
             if (json == null) {
                 missing.add(id);
             } else {
@@ -43,8 +42,8 @@ public final class Parts {
         }
         // Schemas can be large, and a reply must fit in one message.
         for (List<Integer> batch : Lists.partition(missing, kind == DefinitionPart.Kind.SCHEMA ? 8 : 256)) {
-            for (DefinitionPart part : tables.parts(table, kind, batch)) {
-                cache.put(new Key(table, kind, part.getId()), part.getJson());
+            for (DefinitionPart part : tables.parts(era.table(), kind, batch)) {
+                cache.put(new Key(era, kind, part.getId()), part.getJson());
                 found.put(part.getId(), part.getJson());
             }
         }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Iceberg's snapshot ids: ours for a snapshot that we made, and the engine's alias otherwise. */
 public final class SnapshotIds {
-    /** Our own ids stay below this, and one random id in two billion does. */
+    /** Our own ids never count this far, from 1 or from a gap. One random id in two billion lies so near. */
     public static final long MIN_ALIAS = 1L << 32;
 
     private SnapshotIds() {}
@@ -19,8 +19,9 @@ public final class SnapshotIds {
     }
 
     public static @Nullable Long shownParent(Snapshot snapshot) {
-        return snapshot.getId() == 1 || snapshot.getView().getReplacesTable()
+        long parentId = snapshot.getId() - snapshot.getSkippedIds() - 1;
+        return parentId == 0 || snapshot.getView().getReplacesTable()
                 ? null
-                : shown(snapshot.getId() - 1, snapshot.getParentAlias());
+                : shown(parentId, snapshot.getParentAlias());
     }
 }

@@ -6,12 +6,14 @@ import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
+import io.tallyhouse.iceberg.metadata.TableEra;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
@@ -37,7 +39,7 @@ public final class ManifestLists {
     private static final int LARGE_RENDERINGS = 4;
     private static final int ANCHOR_DISTANCE = 16;
 
-    private record Key(TableId table, long snapshotId) {}
+    private record Key(TableEra era, long snapshotId) {}
 
     private final Catalog catalog;
     private final Renderings renderings;
@@ -58,12 +60,12 @@ public final class ManifestLists {
     }
 
     public ManifestList of(TableId table, Definition definition, long snapshotId) {
-        return cached(table, snapshotId).orElseGet(() -> find(table, definition, snapshotId));
+        return cached(table, definition, snapshotId).orElseGet(() -> find(table, definition, snapshotId));
     }
 
     /** The rendering goes on even if the caller stops waiting. One that fails is tried again when the list is read. */
     public CompletableFuture<Void> prepare(TableId table, Definition definition, long snapshotId) {
-        if (cached(table, snapshotId).isPresent()) {
+        if (cached(table, definition, snapshotId).isPresent()) {
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.runAsync(() -> of(table, definition, snapshotId), Thread::startVirtualThread)
@@ -78,10 +80,10 @@ public final class ManifestLists {
      * this renders some at halving distances, which makes a walk over n snapshots cost n log n files instead of n².
      */
     public ManifestList ofAnyAge(TableId table, TableDescription now, long snapshotId) {
-        long floor = Math.max(1, now.getHead().getFloor());
+        long floor = Math.max(IdLine.of(now.getHead()).idAt(1), now.getHead().getFloor());
         if (snapshotId < now.getHead().getSnapshotId()
                 && snapshotId > floor
-                && cached(table, snapshotId).isEmpty()) {
+                && cached(table, now.getDefinition(), snapshotId).isEmpty()) {
             long from = catalog.tables()
                     .latestRendering(table, NAME, snapshotId)
                     .map(Rendering::getSnapshotId)
@@ -90,9 +92,11 @@ public final class ManifestLists {
                 from = floor;
                 anchor(table, from);
             }
-            while (snapshotId - from > ANCHOR_DISTANCE) {
-                from += (snapshotId - from) / 2;
-                anchor(table, from);
+            IdLine ids = IdLine.of(now.getHead());
+            long end = ids.position(snapshotId);
+            for (long position = ids.position(from); end - position > ANCHOR_DISTANCE; ) {
+                position += (end - position) / 2;
+                anchor(table, ids.idAt(position));
             }
         }
         return of(table, now.getDefinition(), snapshotId);
@@ -103,12 +107,13 @@ public final class ManifestLists {
      * from the commit itself, and one log entry records both.
      */
     public void commitAndRender(TableRef table, Listing head, Commit commit) {
-        Optional<DraftList> draft = PendingAppend.of(commit).flatMap(append -> renderAhead(head, append));
+        Optional<DraftList> draft =
+                PendingAppend.of(commit, head.lastSequenceNumber() + 1).flatMap(append -> renderAhead(head, append));
         Commit.Builder withList = commit.toBuilder();
         draft.map(DraftList::note).ifPresent(withList::addRenderings);
         // If an earlier copy of the request landed, the snapshot has that copy's list.
         if (catalog.commits().commit(table, withList.build()).getKnownKeysCount() == 0) {
-            draft.ifPresent(landed -> remember(table.id(), landed.list()));
+            draft.ifPresent(landed -> remember(table.id(), head.definition(), landed.list()));
         }
     }
 
@@ -133,30 +138,32 @@ public final class ManifestLists {
         Lock turn = turns.get(table, _ -> new ReentrantLock(true));
         if (!turn.tryLock()) {
             Optional<ManifestList> done =
-                    readIfOf(table, snapshotId, catalog.tables().latestRendering(table, NAME, snapshotId));
+                    readIfOf(table, definition, snapshotId, catalog.tables().latestRendering(table, NAME, snapshotId));
             if (done.isPresent()) {
                 return done.get();
             }
             turn.lock();
         }
         try {
-            return cached(table, snapshotId).orElseGet(() -> {
+            return cached(table, definition, snapshotId).orElseGet(() -> {
                 Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
-                return readIfOf(table, snapshotId, latest)
-                        .orElseGet(() -> remember(table, renderFrom(table, definition, snapshotId, latest)));
+                return readIfOf(table, definition, snapshotId, latest)
+                        .orElseGet(
+                                () -> remember(table, definition, renderFrom(table, definition, snapshotId, latest)));
             });
         } finally {
             turn.unlock();
         }
     }
 
-    private Optional<ManifestList> readIfOf(TableId table, long snapshotId, Optional<Rendering> latest) {
+    private Optional<ManifestList> readIfOf(
+            TableId table, Definition definition, long snapshotId, Optional<Rendering> latest) {
         return latest.filter(rendering -> rendering.getSnapshotId() == snapshotId)
-                .map(rendering -> remember(table, read(snapshotId, Renderings.object(table, rendering))));
+                .map(rendering -> remember(table, definition, read(snapshotId, Renderings.object(table, rendering))));
     }
 
-    private ManifestList remember(TableId table, ManifestList list) {
-        cache.put(new Key(table, list.snapshotId()), list);
+    private ManifestList remember(TableId table, Definition definition, ManifestList list) {
+        cache.put(new Key(TableEra.of(table, definition), list.snapshotId()), list);
         return list;
     }
 
@@ -168,7 +175,7 @@ public final class ManifestLists {
                     table,
                     layout,
                     snapshot,
-                    latest.map(base -> cached(table, base.getSnapshotId())
+                    latest.map(base -> cached(table, definition, base.getSnapshotId())
                             .orElseGet(() -> read(base.getSnapshotId(), Renderings.object(table, base)))));
         } catch (RequestException failure) {
             boolean baseWentAway = Refusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
@@ -196,8 +203,9 @@ public final class ManifestLists {
     /** A commit does not need its rendering, which a load can make later. */
     private Optional<DraftList> renderAhead(Listing head, PendingAppend append) {
         TableId table = head.table();
-        Optional<ListedSnapshot> parent = head.snapshot(append.snapshotId() - 1);
-        Snapshot snapshot = append.snapshot(parent.map(ListedSnapshot::shownId).orElse(0L));
+        Optional<ListedSnapshot> parent = head.snapshot(head.snapshotId());
+        Snapshot snapshot = append.snapshot(
+                head.snapshotId(), parent.map(ListedSnapshot::shownId).orElse(0L));
         try {
             return Optional.of(
                     new SnapshotRenderer(renderings, table, layouts.of(table, head.definition()), snapshot, append)
@@ -208,8 +216,8 @@ public final class ManifestLists {
         }
     }
 
-    private Optional<ManifestList> cached(TableId table, long snapshotId) {
-        return Optional.ofNullable(cache.getIfPresent(new Key(table, snapshotId)));
+    private Optional<ManifestList> cached(TableId table, Definition definition, long snapshotId) {
+        return Optional.ofNullable(cache.getIfPresent(new Key(TableEra.of(table, definition), snapshotId)));
     }
 
     private ManifestList read(long snapshotId, StoredObject list) {

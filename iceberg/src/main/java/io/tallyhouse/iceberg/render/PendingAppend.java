@@ -15,7 +15,7 @@ record PendingAppend(long snapshotId, SnapshotDraft draft) implements Changes {
     /** Rendering more would give other writers time to overtake the commit. */
     private static final int MAX_BYTES = 128 << 10;
 
-    static Optional<PendingAppend> of(Commit commit) {
+    static Optional<PendingAppend> of(Commit commit, long snapshotId) {
         if (commit.getSnapshotsCount() != 1 || !commit.hasBaseSnapshotId() || commit.hasDefinitionChange()) {
             return Optional.empty();
         }
@@ -23,14 +23,15 @@ record PendingAppend(long snapshotId, SnapshotDraft draft) implements Changes {
         return draft.getOperation() == Operation.APPEND
                         && draft.getRemoveCount() == 0
                         && draft.getSerializedSize() <= MAX_BYTES
-                ? Optional.of(new PendingAppend(commit.getBaseSnapshotId() + 1, draft))
+                ? Optional.of(new PendingAppend(snapshotId, draft))
                 : Optional.empty();
     }
 
     /** As much of it as a rendering needs. */
-    Snapshot snapshot(long shownParentId) {
+    Snapshot snapshot(long parentId, long shownParentId) {
         return Snapshot.newBuilder()
                 .setId(snapshotId)
+                .setSkippedIds(snapshotId - parentId - 1)
                 .setAlias(draft.getAlias())
                 .setParentAlias(shownParentId)
                 .build();

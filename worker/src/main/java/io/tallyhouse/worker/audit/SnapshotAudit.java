@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
@@ -109,12 +110,18 @@ record SnapshotAudit(Catalog catalog, ObjectStore store, InstantSource clock, Ta
                         object -> object.writeId() == file.getWriteId() && object.size() == file.getSizeBytes())
                 .isPresent();
         // A snapshot never becomes readable again, so one that is readable now was when the store was asked.
-        if (!intact && whileReadable(() -> catalog.tables().snapshot(TableRef.byId(table), holder))) {
+        if (!intact && isReadable(holder)) {
             findings.report(
                     stored.isEmpty() ? Problem.Kind.MISSING : Problem.Kind.ALTERED,
                     TablePaths.key(table, file.getPath()),
                     "snapshot %d holds it, as %d bytes".formatted(holder, file.getSizeBytes()));
         }
+    }
+
+    /** An id that a rebuild skipped stands for the snapshot before it. */
+    private boolean isReadable(long snapshotId) {
+        IdLine ids = IdLine.of(catalog.tables().head(TableRef.byId(table)));
+        return whileReadable(() -> catalog.tables().snapshot(TableRef.byId(table), ids.idAt(ids.position(snapshotId))));
     }
 
     private void compare(String whose, Totals stated, Totals summed) {

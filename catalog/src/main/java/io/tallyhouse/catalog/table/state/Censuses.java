@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.table.state;
 import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import java.util.Objects;
@@ -15,10 +16,14 @@ final class Censuses {
         return Objects.requireNonNullElse(Messages.read(rows, key(), Census.parser()), Census.getDefaultInstance());
     }
 
-    static void adjust(WritableRows rows, TableRow before, TableRow after) {
-        Census.Builder census = read(rows).toBuilder();
+    static void adjust(WritableRows rows, Census stored, TableRow before, TableRow after) {
+        Census.Builder census = stored.toBuilder();
         add(census, before, -1);
         add(census, after, 1);
+        write(rows, census);
+    }
+
+    static void write(WritableRows rows, Census.Builder census) {
         rows.put(key(), census.build().toByteArray());
     }
 
@@ -27,16 +32,18 @@ final class Censuses {
             return;
         }
         Head head = table.getHead();
-        long firstStored = Math.max(1, table.getPurgedBelow());
-        long firstRetained = table.hasTombstone() ? head.getSnapshotId() + 1 : Math.max(1, head.getFloor());
+        IdLine ids = IdLine.of(head);
+        long made = ids.position(head.getSnapshotId());
+        long purged = ids.position(Math.max(0, table.getPurgedBelow() - 1));
+        long expired = table.hasTombstone() ? made : ids.position(Math.max(0, head.getFloor() - 1));
         int dropped = table.hasTombstone() ? sign : 0;
         int present = sign - dropped;
         long files = head.getTotals().getDataFiles() + head.getTotals().getDeleteFiles();
         census.setTables(census.getTables() + present)
                 .setDroppedTables(census.getDroppedTables() + dropped)
                 .setLiveFiles(census.getLiveFiles() + present * files)
-                .setRetainedSnapshots(census.getRetainedSnapshots() + sign * (head.getSnapshotId() + 1 - firstRetained))
-                .setExpiredSnapshots(census.getExpiredSnapshots() + sign * (firstRetained - firstStored))
+                .setRetainedSnapshots(census.getRetainedSnapshots() + sign * (made - expired))
+                .setExpiredSnapshots(census.getExpiredSnapshots() + sign * (expired - purged))
                 .setHeldSnapshots(census.getHeldSnapshots() + sign * table.getHeldSnapshots())
                 .setRemovedFiles(census.getRemovedFiles() + sign * table.getRemovedFiles())
                 .setDoomedObjects(census.getDoomedObjects() + sign * table.getDoomedObjects());

@@ -21,6 +21,11 @@ final class CommitTerms {
             throw Failure.CONFLICT.because("the commit is based on snapshot %d, but the table is at %d"
                     .formatted(commit.getBaseSnapshotId(), head.getSnapshotId()));
         }
+        if (table.snapshotIds().isSkipped(commit.getReadSnapshotId())
+                || (commit.hasLayoutVersion()
+                        && commit.getLayoutVersion() < table.snapshotIds().lastSkipped())) {
+            throw Failure.CONFLICT.because("the catalog was rebuilt from an older copy after the table was read");
+        }
         if (commit.hasReadSnapshotId() && commit.getReadSnapshotId() > head.getSnapshotId()) {
             throw Failure.INVALID.because("the table has no snapshot " + commit.getReadSnapshotId());
         }
@@ -31,13 +36,13 @@ final class CommitTerms {
         if (commit.hasDefinitionVersion() && commit.getDefinitionVersion() != head.getDefinitionVersion()) {
             throw Failure.CONFLICT.because("the table's schema, partitioning, properties or tags changed meanwhile");
         }
-        long lastSnapshot = head.getSnapshotId() + commit.getSnapshotsCount();
+        long lastSnapshot = table.nextSnapshotId() - 1 + commit.getSnapshotsCount();
         if (commit.hasDefinitionChange()) {
             DefinitionVersions.check(table, commit.getDefinitionChange(), lastSnapshot);
         }
         for (RenderingDraft draft : commit.getRenderingsList()) {
             long snapshotId = draft.getRendering().getSnapshotId();
-            if (snapshotId <= head.getSnapshotId() || snapshotId > lastSnapshot) {
+            if (snapshotId < table.nextSnapshotId() || snapshotId > lastSnapshot) {
                 History.require(table, snapshotId, true);
             }
         }

@@ -28,7 +28,7 @@ final class DefinitionVersions {
         requirePart(table, change, DefinitionPart.Kind.SCHEMA, next.getCurrentSchemaId());
         requirePart(table, change, DefinitionPart.Kind.SPEC, next.getDefaultSpecId());
         for (long snapshotId : next.getTagsMap().values()) {
-            if (snapshotId <= table.head().getSnapshotId() || snapshotId > lastSnapshot) {
+            if (snapshotId < table.nextSnapshotId() || snapshotId > lastSnapshot) {
                 History.require(table, snapshotId, false);
             }
         }
@@ -39,6 +39,8 @@ final class DefinitionVersions {
         Definition next = change.getNext().toBuilder()
                 .setVersion(version + 1)
                 .setCreatedAtMs(table.head().getUpdatedAtMs())
+                .clearGaps()
+                .addAllGaps(table.head().getGapsList())
                 .build();
         // An engine may ask for the metadata file of its load for as long as its hold lasts.
         long endMs = afterHolds(table);
@@ -46,6 +48,11 @@ final class DefinitionVersions {
         if (version > 0) {
             moveTags(table, before, next);
             Timers.deleteRowAt(table, endMs, key(table, version));
+        }
+        if (table.row.getStoredDefinitionVersion() != 0) {
+            table.put(key(table, version), before);
+            Timers.deleteRowAt(table, endMs, key(table, table.row.getStoredDefinitionVersion()));
+            table.row.clearStoredDefinitionVersion();
         }
         Schemas.unlist(table, before, change, endMs);
         if (!next.getNames().getReusesNames()) {
@@ -73,11 +80,13 @@ final class DefinitionVersions {
     }
 
     static boolean isKept(TableView table, long version) {
-        return table.get(key(table, version)) != null;
+        return version == table.head().getDefinitionVersion() || table.get(key(table, version)) != null;
     }
 
     static Definition version(TableView table, long version) {
-        Definition definition = table.find(key(table, version), Definition.parser());
+        Definition definition = version == table.head().getDefinitionVersion()
+                ? table.definition()
+                : table.find(key(table, version), Definition.parser());
         if (definition == null) {
             throw Failure.EXPIRED.because("version " + version + " of the table's definition is not kept");
         }

@@ -22,7 +22,7 @@ final class Expiry {
     /** A commit's share: it reads nothing, and leaves the rest to a later tidying. */
     static void afterCommit(TableEdit table) {
         Retention retention = retention(table);
-        raiseFloor(table, table.head().getSnapshotId() - retention.getMaxSnapshots() + 1);
+        raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
         if (table.head().getFloor() < highestFloor(table, retention)) {
             table.tidyBy(table.now.logTimeMs() + retention.getMaxAgeMs());
         }
@@ -30,7 +30,9 @@ final class Expiry {
 
     static void raiseFloor(TableEdit table, long floor) {
         if (floor > table.head().getFloor()) {
-            table.editHead().setFloor(floor).setMetadataVersion(table.head().getMetadataVersion() + 1);
+            table.editHead()
+                    .setFloor(table.snapshotIds().next(floor - 1))
+                    .setMetadataVersion(table.head().getMetadataVersion() + 1);
             table.tidyBy(table.now.logTimeMs() + (Garbage.isJudgementDue(table) ? 0 : RequestKeys.keptMs(table)));
         }
     }
@@ -39,7 +41,7 @@ final class Expiry {
         Retention retention = retention(table);
         long nowMs = table.now.logTimeMs();
         long highest = highestFloor(table, retention);
-        raiseFloor(table, table.head().getSnapshotId() - retention.getMaxSnapshots() + 1);
+        raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
         raiseFloor(
                 table,
                 History.newestMatching(
@@ -48,7 +50,9 @@ final class Expiry {
                         highest,
                         successor -> successor.getTimeMs() + retention.getMaxAgeMs() <= nowMs));
         if (table.head().getFloor() < highest) {
-            long replacedAtMs = History.row(table, table.head().getFloor() + 1).getTimeMs();
+            long replacedAtMs = History.row(
+                            table, table.snapshotIds().next(table.head().getFloor()))
+                    .getTimeMs();
             tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
         }
     }
@@ -84,7 +88,11 @@ final class Expiry {
     }
 
     private static long highestFloor(TableView table, Retention retention) {
-        return table.head().getSnapshotId() - retention.getMinSnapshots() + 1;
+        return oldestOfLast(table, retention.getMinSnapshots());
+    }
+
+    private static long oldestOfLast(TableView table, long snapshots) {
+        return table.snapshotIds().firstOfLast(snapshots, table.head().getSnapshotId());
     }
 
     /** The table's own maximum beats its tenant's minimum; at one level, the minimum wins. */

@@ -57,7 +57,7 @@ final class FileConflicts {
             throw Failure.INVALID.because("file '%s' was already added to the table".formatted(file.getPath()));
         }
         KnownObjects.requireStillStored(table, file.getPath(), addition.getWrittenWallMs(), header.getCheckedAtIndex());
-        long snapshotId = table.head().getSnapshotId() + 1 + addition.getStep();
+        long snapshotId = table.nextSnapshotId() + addition.getStep();
         if (file.getDataSequenceNumber() < 0 || file.getDataSequenceNumber() > snapshotId) {
             throw Failure.INVALID.because("file '%s' has a sequence number from the future".formatted(file.getPath()));
         }

@@ -4,6 +4,7 @@ import io.tallyhouse.catalog.table.proto.HeldRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.HeadOrBuilder;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ final class History {
     static boolean isRetained(TableView table, long snapshotId) {
         return !table.isDropped()
                 && snapshotId >= table.head().getFloor()
-                && snapshotId <= table.head().getSnapshotId();
+                && snapshotId <= table.head().getSnapshotId()
+                && !table.snapshotIds().isSkipped(snapshotId);
     }
 
     static boolean isReadable(TableView table, long snapshotId) {
@@ -35,7 +37,9 @@ final class History {
     }
 
     static void require(TableView table, long snapshotId, boolean pinnedWillDo) {
-        if (snapshotId < 0 || snapshotId > table.head().getSnapshotId()) {
+        if (snapshotId < 0
+                || snapshotId > table.head().getSnapshotId()
+                || table.snapshotIds().isSkipped(snapshotId)) {
             throw Failure.NOT_FOUND.because("the table has no snapshot " + snapshotId);
         }
         if (!(pinnedWillDo ? isReadable(table, snapshotId) : isListed(table, snapshotId))) {
@@ -57,19 +61,20 @@ final class History {
         return table.require(table.key(RowKind.SNAPSHOT).addLong(snapshotId), SnapshotRow.parser());
     }
 
-    /** The newest snapshot in {@code [low, high]} that passes, or {@code low - 1}. Those that pass must come first. */
+    /** The newest snapshot in {@code [low, high]} that passes, or the one before those. Those that pass must come first. */
     static long newestMatching(TableView table, long low, long high, Predicate<SnapshotRow> test) {
-        long passes = low - 1;
-        long fails = high + 1;
+        IdLine ids = table.snapshotIds();
+        long passes = ids.position(low - 1);
+        long fails = ids.position(high) + 1;
         while (fails - passes > 1) {
             long middle = (passes + fails) >>> 1;
-            if (test.test(row(table, middle))) {
+            if (test.test(row(table, ids.idAt(middle)))) {
                 passes = middle;
             } else {
                 fails = middle;
             }
         }
-        return passes;
+        return ids.idAt(passes);
     }
 
     static Snapshot at(TableView table, long wallTimeMs) {

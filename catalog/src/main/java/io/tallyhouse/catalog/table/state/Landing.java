@@ -42,7 +42,7 @@ final class Landing {
         this.table = table;
         this.header = header;
         this.commit = header.getCommit();
-        this.firstSnapshot = table.head().getSnapshotId() + 1;
+        this.firstSnapshot = table.nextSnapshotId();
         sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
         sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
         this.columns = new ColumnSums(sums.getColumnsList());
@@ -162,6 +162,7 @@ final class Landing {
         Totals removes = removed.get(step).build();
         Snapshot.Builder snapshot = Snapshot.newBuilder()
                 .setId(firstSnapshot + step)
+                .setSkippedIds(firstSnapshot + step - head.getSnapshotId() - 1)
                 .setTimestampMs(head.getUpdatedAtMs())
                 .setOperation(draft.getOperation())
                 .setSchemaId(draft.hasSchemaId() ? draft.getSchemaId() : schemaAfterwards())

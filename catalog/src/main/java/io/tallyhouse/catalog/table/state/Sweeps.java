@@ -53,6 +53,13 @@ final class Sweeps {
                     .build();
         }
         long graceMs = table.policy.getOrphanGraceMs();
+        if (table.lastRebuild.value() != 0 && table.now.logTimeMs() < table.lastRebuild.logTimeMs() + graceMs) {
+            // The files of lost commits look like old orphans, and their writers get a whole period to commit them
+            // again.
+            return Fence.newBuilder()
+                    .setBeforeWallMs(table.row.getFenceWallMs())
+                    .build();
+        }
         table.row
                 .setFenceWallMs(Math.max(table.row.getFenceWallMs(), table.now.wallTimeMs() - graceMs))
                 .setFenceTimeMs(table.now.logTimeMs() - graceMs);

@@ -10,7 +10,7 @@ import io.tallyhouse.replication.WritableRows;
 
 /**
  * One table's rows, for changing. Nothing is rolled back, so a command makes all its checks before its first write,
- * and ends with {@link #save}.
+ * and ends with {@link #save} before it edits another table.
  */
 final class TableEdit extends TableView {
     static final byte[] NO_VALUE = {};
@@ -80,6 +80,6 @@ final class TableEdit extends TableView {
             put(key(RowKind.TABLE), after);
         }
         DueQueues.move(rows, id, before, after);
-        Censuses.adjust(rows, before, after);
+        Censuses.adjust(rows, census, before, after);
     }
 }

@@ -9,6 +9,7 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /** The state machine of a shard's tables. */
@@ -23,6 +24,11 @@ public final class TableMachine implements StateMachine {
     @Override
     public ByteString query(ByteString query, LogPosition position, Rows rows) {
         return reply(() -> queries.answer(Messages.parse(TableQuery.parser(), query), position, rows));
+    }
+
+    @Override
+    public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+        Rebuilds.record(gap, position, rows);
     }
 
     private static ByteString reply(Supplier<TableReply.Builder> request) {

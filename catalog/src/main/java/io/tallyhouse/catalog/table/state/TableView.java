@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
 import com.google.protobuf.Parser;
+import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.Policy;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -12,8 +13,10 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.HeadOrBuilder;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
@@ -28,6 +31,8 @@ class TableView {
     final Policy policy;
     final TenantRow tenant;
     final TableRow.Builder row;
+    final Census census;
+    final IdFloor lastRebuild;
 
     private final Rows rows;
 
@@ -38,6 +43,9 @@ class TableView {
         this.tenant = Tenants.read(rows, id.tenant());
         this.row = stored.toBuilder();
         this.rows = rows;
+        this.census = Censuses.read(rows);
+        this.lastRebuild = Rebuilds.floor(census);
+        Rebuilds.movePast(lastRebuild.value(), row);
     }
 
     static @Nullable TableRow stored(Target target, Rows rows) {
@@ -80,6 +88,14 @@ class TableView {
 
     HeadOrBuilder head() {
         return row.getHeadOrBuilder();
+    }
+
+    IdLine snapshotIds() {
+        return IdLine.of(head());
+    }
+
+    long nextSnapshotId() {
+        return snapshotIds().next(head().getSnapshotId());
     }
 
     boolean isDropped() {
@@ -133,6 +149,14 @@ class TableView {
     }
 
     Definition definition() {
-        return require(key(RowKind.DEFINITION).addLong(head().getDefinitionVersion()), Definition.parser());
+        if (row.getStoredDefinitionVersion() == 0) {
+            return require(key(RowKind.DEFINITION).addLong(head().getDefinitionVersion()), Definition.parser());
+        }
+        return require(key(RowKind.DEFINITION).addLong(row.getStoredDefinitionVersion()), Definition.parser())
+                .toBuilder()
+                .setVersion(head().getDefinitionVersion())
+                .clearGaps()
+                .addAllGaps(head().getGapsList())
+                .build();
     }
 }

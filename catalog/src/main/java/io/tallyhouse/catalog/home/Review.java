@@ -1,0 +1,149 @@
+package io.tallyhouse.catalog.home;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the shards agree again after some were rebuilt from older copies: the registry with the tenants' homes, and the
+ * names with the tables. It walks the whole catalog in the background, on the registry's leader, and is safe to repeat.
+ * A deletion that any of a tenant's rows records is finished, and nothing else is deleted.
+ */
+record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards) {
+    private static final Logger LOG = LoggerFactory.getLogger(Review.class);
+
+    void runIfWanted() {
+        if (!shards().groups().ledHere().contains(HomeShards.REGISTRY)) {
+            return;
+        }
+        try {
+            long wanted = shards().query(
+                            HomeShards.REGISTRY, HomeQuery.newBuilder().setReviewWanted(true))
+                    .getReviewWanted();
+            if (wanted != 0) {
+                run();
+                shards().propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setFinishReview(wanted));
+                LOG.info("The names of all tenants and tables have been reviewed since the rebuild");
+            }
+        } catch (RequestException failure) {
+            LOG.debug("the review after a rebuild must wait: {}", failure.getMessage());
+        } catch (RuntimeException bug) {
+            LOG.error("the review after a rebuild failed", bug);
+        }
+    }
+
+    private void run() {
+        Map<Integer, Registration> registered = registrations();
+        Map<Integer, Tenant> live = new HashMap<>();
+        Set<Integer> deleted = new HashSet<>();
+        for (int shard : clusterShards.get()) {
+            for (HomeReply home = accountAfter(shard, 0);
+                    home.hasAccount();
+                    home = accountAfter(shard, home.getTenant())) {
+                Registration registration = registered.remove(home.getTenant());
+                if (!home.getAccount().getDeleted()) {
+                    live.put(home.getTenant(), reinstate(shard, home.getTenant(), home.getAccount()));
+                } else {
+                    deleted.add(home.getTenant());
+                    if (registration != null) {
+                        tenants.delete(registration.getName());
+                    }
+                }
+            }
+        }
+        for (Registration homeless : registered.values()) {
+            if (homeless.getState() == Registration.State.ACTIVE) {
+                Tenant tenant = tenants.enrol(homeless).tenant();
+                live.put(
+                        tenant.id(),
+                        reinstate(
+                                tenant.homeShard(),
+                                tenant.id(),
+                                Account.newBuilder().setName(tenant.name()).build()));
+            }
+        }
+        live.values().forEach(tenant -> unlessDeleted(() -> names.releaseStrays(tenant, List.of())));
+        clusterShards.get().forEach(shard -> reviewTables(shard, live, deleted));
+    }
+
+    private void reviewTables(int shard, Map<Integer, Tenant> live, Set<Integer> deleted) {
+        TableLifecycle lifecycle = names.lifecycle();
+        for (List<TableId> page = lifecycle.tables(shard, Optional.empty());
+                !page.isEmpty();
+                page = lifecycle.tables(shard, Optional.of(page.getLast()))) {
+            page.stream()
+                    .map(TableId::tenant)
+                    .distinct()
+                    .filter(deleted::contains)
+                    .forEach(tenant -> lifecycle.deleteTenant(shard, tenant));
+            page.stream()
+                    .filter(table -> live.containsKey(table.tenant()))
+                    .gather(Gatherers.mapConcurrent(NameRepairs.AT_ONCE, table -> {
+                        unlessDeleted(() -> names.listUnderItsName(requireNonNull(live.get(table.tenant())), table));
+                        return table;
+                    }))
+                    .forEach(_ -> {});
+        }
+    }
+
+    private Tenant reinstate(int homeShard, int tenant, Account account) {
+        Registration.Builder atHome = Registration.newBuilder()
+                .setName(account.getName())
+                .setTenant(tenant)
+                .setHomeShard(homeShard)
+                .setState(Registration.State.ACTIVE)
+                .setGeneration(account.getGeneration())
+                .setSuspension(tenants.keyring(homeShard, tenant).getSuspension());
+        shards().propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setReinstate(atHome));
+        return new Tenant(tenant, account.getName(), homeShard);
+    }
+
+    private Map<Integer, Registration> registrations() {
+        Map<Integer, Registration> byId = new HashMap<>();
+        Optional<String> after = Optional.of("");
+        while (after.isPresent()) {
+            Page<Registration> page = tenants.registrations(after.get(), Page.MAX_ITEMS, Function.identity());
+            page.items().forEach(registration -> byId.put(registration.getTenant(), registration));
+            after = page.resumeAfter();
+        }
+        return byId;
+    }
+
+    private HomeReply accountAfter(int shard, int tenant) {
+        return shards().query(shard, HomeQuery.newBuilder().setAccountAfter(tenant));
+    }
+
+    /** A tenant may be deleted while the review runs. */
+    private static void unlessDeleted(Runnable repair) {
+        try {
+            repair.run();
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.FORBIDDEN) {
+                throw refusal;
+            }
+        }
+    }
+
+    private HomeShards shards() {
+        return names.shards();
+    }
+}

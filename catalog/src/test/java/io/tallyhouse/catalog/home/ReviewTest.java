@@ -1,0 +1,159 @@
+package io.tallyhouse.catalog.home;
+
+import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
+import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
+import static io.tallyhouse.catalog.home.MemoryHome.definition;
+import static io.tallyhouse.catalog.home.MemoryHome.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.home.proto.AuditEntry;
+import io.tallyhouse.catalog.home.proto.AuditListing;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableName;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Some shards go back in time, beside others that lose nothing. */
+final class ReviewTest {
+    private static final int SHARDS = 3;
+
+    private final MemoryHome cluster = new MemoryHome(SHARDS);
+    private final Tenants tenants = cluster.home.tenants();
+
+    static IntStream shardSets() {
+        return IntStream.range(1, 1 << SHARDS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("shardSets")
+    void everyTableThatHasANameIsListedUnderItAndNothingElseIs(int lost) {
+        Random random = new Random(lost);
+        Set<TableId> issued = new HashSet<>();
+        changeNames(random, issued);
+        List<Runnable> rebuilds = save(lost);
+        cluster.home.namespaces().create(cluster.tenant, List.of("late"), Map.of(), NO_KEY);
+        TableName late =
+                TableName.newBuilder().addNamespace("late").setName("t").build();
+        issued.add(cluster.names.create(cluster.tenant, Kind.TABLE, late, _ -> definition(1), NO_KEY));
+        changeNames(random, issued);
+        rebuildAndReview(rebuilds);
+
+        Set<String> named = new HashSet<>();
+        for (TableId table : issued) {
+            cluster.tables.lifecycle().naming(table).name().ifPresent(name -> {
+                assertThat(cluster.names.find(cluster.tenant, Kind.TABLE, name)).contains(table);
+                named.add(name.equals(late) ? "late" : name.getName());
+            });
+        }
+        assertThat(tenants.tableCount(cluster.tenant)).isEqualTo(named.size());
+        named.remove("late");
+        assertThat(cluster.list()).containsExactlyInAnyOrderElementsOf(named);
+        changeNames(random, issued);
+    }
+
+    @ParameterizedTest
+    @MethodSource("shardSets")
+    void aTenantThatEitherItsHomeOrTheRegistryKnowsIsWholeAndNoIdIsUsedAgain(int lost) {
+        List<Runnable> rebuilds = save(lost);
+        List<Client> late = IntStream.range(0, 9)
+                .mapToObj(each -> tenants.create("late" + each, "secret"))
+                .toList();
+        rebuildAndReview(rebuilds);
+
+        for (Client client : late) {
+            boolean survives = !isIn(lost, HomeShards.REGISTRY)
+                    || !isIn(lost, client.tenant().homeShard());
+            assertThat(tenants.authenticate(client.id(), "secret").isPresent()).isEqualTo(survives);
+            if (survives) {
+                assertThat(tenants.replaceSecret(client.tenant().name(), "another")
+                                .tenant())
+                        .isEqualTo(client.tenant());
+            }
+        }
+        assertThat(tenants.create("new", "secret").tenant().id())
+                .isGreaterThan(late.getLast().tenant().id());
+    }
+
+    @Test
+    void aDeletionThatTheHomeRecordsIsFinished() {
+        Tenant doomed = IntStream.range(0, 9)
+                .mapToObj(each -> cluster.newTenant("doomed" + each))
+                .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
+                .findFirst()
+                .orElseThrow();
+        List<Runnable> rebuilds = save(1);
+        tenants.delete(doomed.name());
+        rebuildAndReview(rebuilds);
+
+        assertFails(Failure.NOT_FOUND, () -> tenants.status(doomed.name()));
+    }
+
+    @Test
+    void theAuditLogSkipsTheNumbersOfLostEntries() {
+        cluster.create("kept");
+        List<Runnable> rebuilds = save((1 << SHARDS) - 1);
+        cluster.create("lost");
+        long lostSequence = ddlAfter(0).getLast().getSequence();
+        rebuildAndReview(rebuilds);
+        cluster.create("new");
+
+        assertThat(ddlAfter(0)).extracting(AuditEntry::getSubject).containsExactly("ns", "ns.kept", "ns.new");
+        assertThat(ddlAfter(lostSequence)).extracting(AuditEntry::getSubject).containsExactly("ns.new");
+        assertThat(ddlAfter(ddlAfter(0).getLast().getSequence())).isEmpty();
+    }
+
+    private List<AuditEntry> ddlAfter(long sequence) {
+        return new HomeShards(cluster.groups, Duration.ofHours(1))
+                .query(
+                        cluster.tenant,
+                        HomeQuery.newBuilder()
+                                .setAudit(AuditListing.newBuilder()
+                                        .setLog(AuditEntry.Log.DDL)
+                                        .setAfter(sequence)
+                                        .setLimit(100)))
+                .getAuditEntriesList();
+    }
+
+    private void changeNames(Random random, Set<TableId> issued) {
+        for (int step = 0; step < 200; step++) {
+            String name = "t" + random.nextInt(60);
+            String other = "t" + random.nextInt(60);
+            if (cluster.find(name).isEmpty()) {
+                assertThat(issued.add(cluster.create(name))).as("a new id").isTrue();
+            } else if (cluster.find(other).isEmpty()) {
+                cluster.names.rename(cluster.tenant, Kind.TABLE, name(name), name(other), NO_KEY);
+            } else {
+                cluster.drop(name);
+            }
+        }
+    }
+
+    private List<Runnable> save(int shards) {
+        return cluster.shardIds.stream()
+                .filter(shard -> isIn(shards, shard))
+                .map(cluster.groups::saveForRebuild)
+                .toList();
+    }
+
+    private void rebuildAndReview(List<Runnable> rebuilds) {
+        cluster.groups.advance(Duration.ofMinutes(1));
+        rebuilds.forEach(Runnable::run);
+        cluster.sweepAfter(Duration.ofSeconds(1));
+        cluster.home.review().runIfWanted();
+    }
+
+    private static boolean isIn(int shards, int shard) {
+        return (shards >> (shard - 1) & 1) == 1;
+    }
+}
