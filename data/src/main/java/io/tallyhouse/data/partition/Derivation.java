@@ -1,5 +1,6 @@
 package io.tallyhouse.data.partition;
 
+import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -92,7 +93,7 @@ public final class Derivation {
                 yield (date.getYear() - EPOCH_YEAR) * 12 + date.getMonthValue() - 1;
             }
             case DAY -> (int) day;
-            default -> Math.clamp(Math.floorDiv(time, HOUR_MICROS), Integer.MIN_VALUE, Integer.MAX_VALUE);
+            default -> Ints.saturatedCast(Math.floorDiv(time, HOUR_MICROS));
         };
     }
 
@@ -115,10 +116,11 @@ public final class Derivation {
 
     private Object truncate(Object value) {
         return switch (value) {
-            case Integer number -> (Object) (int) Math.max(floor(number), Integer.MIN_VALUE);
-            case Long number -> (Object) floor(number);
             case BigDecimal number ->
                 number.subtract(new BigDecimal(number.unscaledValue().mod(BigInteger.valueOf(width)), number.scale()));
+            case Number number when source.typeId() == Type.TypeID.INTEGER ->
+                (Object) Ints.saturatedCast(floor(number.longValue()));
+            case Number number -> (Object) floor(number.longValue());
             default -> icebergs.apply(value);
         };
     }

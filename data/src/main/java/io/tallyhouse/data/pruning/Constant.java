@@ -82,20 +82,13 @@ record Constant(@Nullable Object floor, @Nullable Object ceiling) {
         require(value.toString().length() <= MAX_DIGITS, type, value);
         BigDecimal number = new BigDecimal(value.toString());
         require(Math.abs((long) number.scale()) <= MAX_DIGITS, type, value);
-        BigDecimal greatest = BigDecimal.TEN.pow(type.precision()).subtract(BigDecimal.ONE);
-        return between(
-                number.scaleByPowerOfTen(type.scale()),
-                greatest.negate(),
-                greatest,
-                unscaled -> new BigDecimal(unscaled.toBigInteger(), type.scale()));
+        return new Constant(
+                number.setScale(type.scale(), RoundingMode.FLOOR), number.setScale(type.scale(), RoundingMode.CEILING));
     }
 
-    private static Constant between(BigDecimal number, long least, long greatest, Function<BigDecimal, Object> typed) {
-        return between(number, BigDecimal.valueOf(least), BigDecimal.valueOf(greatest), typed);
-    }
-
-    private static Constant between(
-            BigDecimal number, BigDecimal least, BigDecimal greatest, Function<BigDecimal, Object> typed) {
+    private static Constant between(BigDecimal number, long min, long max, Function<BigDecimal, Object> typed) {
+        BigDecimal least = BigDecimal.valueOf(min);
+        BigDecimal greatest = BigDecimal.valueOf(max);
         BigDecimal floor = number.setScale(0, RoundingMode.FLOOR).min(greatest);
         BigDecimal ceiling = number.setScale(0, RoundingMode.CEILING).max(least);
         return new Constant(

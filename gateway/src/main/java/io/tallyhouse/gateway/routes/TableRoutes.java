@@ -112,12 +112,10 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
             json.writeNumberField("null-count", column.getNullCount());
         }
         if (column.hasLower()) {
-            json.writeFieldName("lower-bound");
-            TypedValues.write(type, column.getLower(), json);
+            TypedValues.writeBound("lower-bound", type, column.getLower(), json);
         }
         if (column.hasUpper()) {
-            json.writeFieldName("upper-bound");
-            TypedValues.write(type, column.getUpper(), json);
+            TypedValues.writeBound("upper-bound", type, column.getUpper(), json);
         }
         json.writeEndObject();
     }

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Bounds;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,10 +79,18 @@ final class TypedValues {
         return new Tuple(tuple);
     }
 
-    static void write(Type type, ByteString bound, JsonGenerator json) throws IOException {
+    /** Leaves out a bound that is no value of the type, such as the time 24:00:00. */
+    static void writeBound(String field, Type type, ByteString bound, JsonGenerator json) throws IOException {
         // A bound of a fixed column may be cut short.
         Type shown = type.typeId() == Type.TypeID.FIXED ? Types.BinaryType.get() : type;
-        SingleValueParser.toJson(shown, Conversions.fromByteBuffer(shown, ByteBuffer.wrap(bound.toByteArray())), json);
+        if (!Bounds.fits(shown, bound)) {
+            return;
+        }
+        Object value = Conversions.fromByteBuffer(shown, bound.asReadOnlyByteBuffer());
+        if (type.typeId() != Type.TypeID.TIME || Bounds.isTimeOfDay((Long) value)) {
+            json.writeFieldName(field);
+            SingleValueParser.toJson(shown, value, json);
+        }
     }
 
     private static RequestException notA(Type type, JsonNode value) {

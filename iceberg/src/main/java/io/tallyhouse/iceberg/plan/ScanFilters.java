@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.plan;
 
 import com.google.common.collect.Lists;
+import io.tallyhouse.data.pruning.Filter;
 import java.util.function.Function;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.And;
@@ -15,7 +16,12 @@ import org.apache.iceberg.types.Types.NestedField;
 final class ScanFilters {
     private ScanFilters() {}
 
-    /** Keeps every file that the filter could match. Binding must already have shown the filter to be valid. */
+    /** Refuses a filter that does not fit the schema that the scan reads in. */
+    static void check(Expression filter, Function<String, NestedField> columns, Schema read) {
+        Filter.of(read, forPruning(filter, columns, read));
+    }
+
+    /** Keeps every file that the filter could match. */
     static Expression forPruning(Expression filter, Function<String, NestedField> columns, Schema current) {
         return rename(Expressions.rewriteNot(filter), columns, current);
     }

@@ -38,7 +38,6 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
@@ -128,10 +127,10 @@ public final class ScanPlanner {
 
     private static PlanTask.Builder describe(PlanTableScanRequest request, Schema schema, Schema current) {
         Expression filter = Objects.requireNonNullElse(request.filter(), Expressions.alwaysTrue());
-        Binder.bind(schema.asStruct(), filter, request.caseSensitive());
         Function<String, NestedField> columns = name -> requireNonNull(
                 request.caseSensitive() ? schema.findField(name) : schema.caseInsensitiveFindField(name),
                 "no column " + name);
+        ScanFilters.check(filter, columns, schema);
         return PlanTask.newBuilder()
                 .setFormatVersion(TASK_FORMAT_VERSION)
                 .setResidualJson(bounded(ExpressionParser.toJson(filter)))

@@ -35,7 +35,7 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
      * @param type null to take it as it is stored, for a field that the table has dropped
      */
     String field(int id, @Nullable Type type) {
-        return find(root, Projection::columnName, id, type).orElseGet(() -> missing(id, type));
+        return find(root, this::column, id, type).orElseGet(() -> missing(id, type));
     }
 
     boolean has(int id) {
@@ -132,6 +132,11 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
 
     private static String member(String struct, int position) {
         return "struct_extract_at(%s, %d)".formatted(struct, position + 1);
+    }
+
+    private String column(int position) {
+        return BloomFilters.unprobed(
+                columnName(position), root.children().get(position).type());
     }
 
     private static String columnName(int position) {

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.syntax;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.Token.Kind;
@@ -77,7 +78,8 @@ public final class Tokens {
     }
 
     public int number() {
-        if (isEmpty() || !tokens.get(next).text().matches("\\d{1,9}")) {
+        String text = isEmpty() ? "" : tokens.get(next).text();
+        if (!text.matches("\\d+") || Ints.tryParse(text) == null) {
             throw unexpected("a whole number");
         }
         return Integer.parseInt(value());
