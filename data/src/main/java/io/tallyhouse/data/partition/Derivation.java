@@ -118,8 +118,8 @@ public final class Derivation {
         return switch (value) {
             case BigDecimal number ->
                 number.subtract(new BigDecimal(number.unscaledValue().mod(BigInteger.valueOf(width)), number.scale()));
-            case Number number when source.typeId() == Type.TypeID.INTEGER ->
-                (Object) Ints.saturatedCast(floor(number.longValue()));
+            case Number number
+            when source.typeId() == Type.TypeID.INTEGER -> (Object) Ints.saturatedCast(floor(number.longValue()));
             case Number number -> (Object) floor(number.longValue());
             default -> icebergs.apply(value);
         };

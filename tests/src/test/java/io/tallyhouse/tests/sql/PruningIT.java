@@ -1,0 +1,252 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.model.Failure.INVALID;
+import static org.apache.iceberg.expressions.Expressions.equal;
+import static org.apache.iceberg.expressions.Expressions.greaterThan;
+import static org.apache.iceberg.expressions.Expressions.greaterThanOrEqual;
+import static org.apache.iceberg.expressions.Expressions.isNull;
+import static org.apache.iceberg.expressions.Expressions.lessThan;
+import static org.apache.iceberg.expressions.Expressions.startsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.data.partition.Partition;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.parquet.ParquetUtil;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.Test;
+
+/** Inputs that pruning has hidden rows for, through SQL, the file listing, a planned scan and the Java client. */
+class PruningIT extends SqlTest {
+    @Test
+    void findsUuidsOnBothSidesOfTheSign() {
+        String low = "2b000000-0000-0000-0000-000000000000";
+        String high = "d4000000-0000-0000-0000-000000000000";
+        create("UUID", "");
+        run("INSERT INTO t VALUES ('%s'), ('%s')".formatted(low, high));
+
+        assertFound(1, "v = '%s'".formatted(low), equal("v", low));
+        assertFound(1, "v = '%s'".formatted(high), equal("v", high));
+        assertFound(1, "v > '%s'".formatted(low), greaterThan("v", low));
+    }
+
+    @Test
+    void findsAndDeletesByAPrefixBeyondTheBasicPlane() {
+        create("VARCHAR", "truncate(3, v)");
+        run("INSERT INTO t VALUES ('#🚀up'), ('#other')");
+
+        assertFound(1, "v LIKE '#🚀%'", startsWith("v", "#🚀"));
+        run("DELETE FROM t WHERE v LIKE '#🚀%'");
+        assertRows("FROM t", "#other");
+    }
+
+    @Test
+    void noTruncationOverflowsForAnyWriter() {
+        create("INTEGER", "truncate(100, v)");
+        run("INSERT INTO t VALUES (42)");
+        assertFound(1, "v >= -2147483647", greaterThanOrEqual("v", -2147483647));
+
+        run("INSERT INTO t VALUES (-2147483648)");
+        table("t").append(List.of(row(Integer.MIN_VALUE)));
+        table("t").events().post("{\"v\": -2147483648}");
+
+        assertFound(3, "v < 0", lessThan("v", 0));
+        assertThat(partitions()).containsExactlyInAnyOrder(0, Integer.MIN_VALUE, Integer.MIN_VALUE, Integer.MIN_VALUE);
+        run("ALTER TABLE t ALTER v TYPE BIGINT");
+        assertFound(3, "v = -2147483648", equal("v", -2147483648L));
+    }
+
+    @Test
+    void filesADayBeforeTheEpochUnderThatDay() {
+        create("TIMESTAMP", "day(v)");
+        run("INSERT INTO t VALUES ('1964-08-20 00:00:00.999999'), ('1964-08-20 15:00:00')");
+
+        assertThat(partitions())
+                .containsExactly((int) LocalDate.parse("1964-08-20").toEpochDay());
+        assertFound(1, "v = '1964-08-20 00:00:00.999999'", equal("v", "1964-08-20T00:00:00.999999"));
+        assertFound(1, "v = '1964-08-20 15:00:00'", equal("v", "1964-08-20T15:00:00"));
+    }
+
+    @Test
+    void findsInfinity() {
+        create("TIMESTAMP", "month(v)");
+        run("INSERT INTO t VALUES ('infinity'), (NULL), ('-infinity'), ('2025-06-01')");
+
+        assertFound(1, "v > '2026-01-01'", greaterThan("v", "2026-01-01T00:00:00"));
+        assertFound(1, "v < '2025-01-01'", lessThan("v", "2025-01-01T00:00:00"));
+        assertFound(1, "v IS NULL", isNull("v"));
+    }
+
+    @Test
+    void findsWhatTheFirstReleaseMisfiled() throws IOException {
+        create("TIMESTAMP", "day(v)");
+        commitFile(
+                (int) LocalDate.parse("1964-08-19").toEpochDay(),
+                "SELECT unnest(['1964-08-20 00:00:00.999999', '1964-08-20 15:00:00'])::TIMESTAMP AS v");
+        commitFile(null, "SELECT unnest(['infinity', NULL])::TIMESTAMP AS v");
+        assertFound(1, "v = '1964-08-20 15:00:00'", equal("v", "1964-08-20T15:00:00"));
+        assertFound(1, "v > '2026-01-01'", greaterThan("v", "2026-01-01T00:00:00"));
+
+        create("TIMESTAMP", "v");
+        commitFile(null, "SELECT unnest(['infinity', NULL])::TIMESTAMP AS v");
+        assertFound(1, "v > '2026-01-01'", greaterThan("v", "2026-01-01T00:00:00"));
+
+        create("DATE", "year(v)");
+        commitFile(
+                LocalDate.ofEpochDay(Integer.MAX_VALUE).getYear() - 1970,
+                "SELECT unnest(['infinity', NULL, '-infinity'])::DATE AS v");
+        assertFound(1, "v IS NULL", isNull("v"));
+        assertFound(1, "v < '2026-01-01'", lessThan("v", "2026-01-01"));
+
+        create("INTEGER", "truncate(100, v)");
+        run("INSERT INTO t VALUES (42)");
+        commitFile(2147483596, "SELECT (-2147483648)::INTEGER AS v");
+        assertFound(1, "v < 0", lessThan("v", 0));
+
+        run("UPDATE t SET v = v");
+        assertThat(partitions()).containsExactlyInAnyOrder(0, Integer.MIN_VALUE);
+    }
+
+    @Test
+    void everyWriterRefusesADecimalThatOutgrowsItsPartition() throws IOException {
+        String reason = "-100.0 of partition field v_trunc";
+        create("DECIMAL(3,1)", "truncate(10, v)");
+        DataFile foreign = file(new BigDecimal("-100.0"), "SELECT -99.5 AS v").build();
+
+        assertRefused(INVALID, reason, "INSERT INTO t VALUES (-99.5)");
+        assertFails(INVALID, reason, () -> table("t").append(List.of(row(new BigDecimal("-99.5")))));
+        assertFails(INVALID, reason, () -> table("t").events().post("{\"v\": -99.5}"));
+        assertFails(INVALID, reason, () -> table("t").commit(Commit.append(List.of(foreign))));
+
+        run("ALTER TABLE t ALTER v TYPE DECIMAL(4,1)");
+        run("INSERT INTO t VALUES (-99.5)");
+        assertFound(1, "v = -99.5", equal("v", "-99.50"));
+    }
+
+    @Test
+    void refusesTheEndOfTheDayAndBearsItInAFile() throws IOException {
+        String reason = "column v has the time 24:00:00";
+        assertRefused(INVALID, reason, "CREATE TABLE t AS SELECT {a: [MAP {TIME '24:00:00': 1}]} AS v");
+        create("TIME", "v");
+        assertRefused(INVALID, reason, "INSERT INTO t VALUES ('24:00:00')");
+        create("TIME", "");
+        assertRefused(INVALID, reason, "INSERT INTO t VALUES ('24:00:00')");
+
+        commitFile(null, "SELECT unnest(['09:00:00', '24:00:00'])::TIME AS v");
+
+        assertThat(table("t").statistics().columns()).singleElement().satisfies(column -> {
+            assertThat(column.lowerBound()).hasToString("\"09:00:00\"");
+            assertThat(column.upperBound()).isNull();
+        });
+        assertRows("SELECT v::VARCHAR FROM t WHERE v > '23:00:00'", "24:00:00");
+    }
+
+    @Test
+    void bloomFiltersHideNoBlob() throws IOException {
+        String sixty = "SELECT unhex(CASE WHEN n < 3 THEN 'C0FFEE' ELSE 'FF' END) AS v FROM range(60) AS r(n)";
+        create("BLOB", "");
+        run("INSERT INTO t " + sixty);
+        commitFile(null, sixty);
+
+        assertFound(6, "v = unhex('C0FFEE')", equal("v", "C0FFEE"));
+        assertRows("SELECT count(*) FROM t JOIN (SELECT unhex('C0FFEE') AS v) USING (v)", "6");
+        run(
+                "MERGE INTO t USING (SELECT unhex('C0FFEE') AS v) AS s USING (v) WHEN MATCHED THEN UPDATE SET v = unhex('C0')");
+        assertRows("SELECT count(*) FROM t WHERE v = unhex('C0')", "6");
+
+        commitFile(null, sixty);
+        run("DELETE FROM t WHERE v = unhex('C0FFEE')");
+        assertRows("SELECT count(*) FROM t", "177");
+    }
+
+    @Test
+    void bloomFiltersHideNoZeroOrNan() throws IOException {
+        create("DOUBLE", "");
+        commitFile(null, "SELECT (['-0.0', '-1', '1'][n % 3 + 1])::DOUBLE AS v FROM range(60) AS r(n)");
+        commitFile(null, "SELECT CASE WHEN n < 3 THEN -('nan'::DOUBLE) ELSE 1 END AS v FROM range(60) AS r(n)");
+
+        assertFound(20, "v = 0", equal("v", 0.0));
+        assertRows("SELECT count(*) FROM t WHERE v = 'nan'", "3");
+        assertFound(117, "v < 'inf'", lessThan("v", Double.POSITIVE_INFINITY));
+    }
+
+    @Test
+    void findsANumberThatIsNullBecauseItsStructIs() {
+        create("STRUCT(x DOUBLE)", "");
+        Record inner = GenericRecord.create(table("t").schema().findType("v").asStructType());
+        table("t").append(List.of(row(null), row(inner.copy("x", 1.5))));
+
+        assertFound(1, "v.x IS NULL", isNull("v.x"));
+    }
+
+    private void create(String type, String partitioning) {
+        run("DROP TABLE IF EXISTS t");
+        run("CREATE TABLE t (v %s) %s WITH ('compaction.enabled' = 'false')"
+                .formatted(type, partitioning.isEmpty() ? "" : "PARTITIONED BY (%s)".formatted(partitioning)));
+    }
+
+    /** The client reads only what the listing gives it, and a plan must name those files too. */
+    private void assertFound(int rows, String condition, Expression filter) {
+        assertRows("SELECT count(*) FROM t WHERE " + condition, Integer.toString(rows));
+        try (Pin pin = table("t").pin()) {
+            assertThat(pin.rows(filter)).as("%s", filter).hasSize(rows);
+        }
+        JsonNode json = JsonUtil.parse(ExpressionParser.toJson(filter), node -> node);
+        JsonNode plan =
+                tenant.rest().send("POST", tenant.route(name("t")).to("plan"), Map.of("filter", json), Resend.FREELY);
+        assertThat(plan.findValuesAsText("file-path"))
+                .isEqualTo(table("t").files(filter).paths());
+    }
+
+    private List<Object> partitions() {
+        return table("t").files().dataFiles().stream()
+                .map(file -> file.partition().get(0, Object.class))
+                .toList();
+    }
+
+    private Record row(Object value) {
+        Record row = GenericRecord.create(table("t").schema());
+        row.set(0, value);
+        return row;
+    }
+
+    private void commitFile(Object partition, String query) throws IOException {
+        table("t").commit(Commit.append(List.of(file(partition, query).build())));
+    }
+
+    /** As DuckDB writes it by default, with bloom filters. */
+    private DataFiles.Builder file(Object partition, String query) throws IOException {
+        Table table = table("t");
+        Path local = scratch.resolve(UUID.randomUUID() + ".parquet");
+        plain.run("COPY (%s) TO '%s' (FORMAT parquet, FIELD_IDS {v: 1})".formatted(query, local));
+        String location = table.location() + "/data/" + local.getFileName();
+        table.storage().put(location, local);
+        Metrics metrics = ParquetUtil.fileMetrics(
+                org.apache.iceberg.Files.localInput(local.toFile()), MetricsConfig.getDefault());
+        DataFiles.Builder file = DataFiles.builder(table.spec())
+                .withPath(location)
+                .withFileSizeInBytes(Files.size(local))
+                .withMetrics(metrics);
+        return table.spec().isPartitioned() ? file.withPartition(new Partition(Arrays.asList(partition))) : file;
+    }
+}
