@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.ObjectStore;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The object store as any node's code sees it. */
@@ -27,13 +29,14 @@ final class ReplicatedStore implements ObjectStore {
     }
 
     @Override
-    public StoredObject put(String key, InputStream content) {
+    public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
         if (!isKey(key)) {
             throw Failure.INVALID.because("a key is 1 to " + MAX_KEY_BYTES + " bytes of UTF-8");
         }
         Staged staged = coordinator
                 .uploader()
-                .stage(key, content, coordinator.placement().holders(key));
+                .stage(key, content, coordinator.placement().holders(key))
+                .withMd5(md5.get());
         Change change = Change.create(key, staged);
         try {
             coordinator.proposer().apply(List.of(change));
@@ -133,6 +136,7 @@ final class ReplicatedStore implements ObjectStore {
     }
 
     private static StoredObject describe(String key, Write write) {
-        return new StoredObject(key, write.getId(), write.getSize(), write.getWrittenAtMs(), write.getCrc32C());
+        return new StoredObject(
+                key, write.getId(), write.getSize(), write.getWrittenAtMs(), write.getCrc32C(), write.getMd5());
     }
 }

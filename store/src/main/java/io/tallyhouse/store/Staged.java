@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Write;
@@ -13,6 +14,10 @@ import java.util.concurrent.CompletableFuture;
  * @param deliveries by node, the last call of a large upload; a slow node's may still be under way
  */
 record Staged(Write write, Payload payload, Map<String, CompletableFuture<Response>> deliveries) {
+    Staged withMd5(ByteString md5) {
+        return new Staged(write.toBuilder().setMd5(md5).build(), payload, deliveries);
+    }
+
     boolean matches(Write other) {
         return write.getSha256().equals(other.getSha256());
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.bench.scale;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Says that any file was uploaded a moment ago, so that a catalog can be filled without filling a store. */
 record ImaginedStore(InstantSource clock) implements ObjectStore {
@@ -29,7 +31,7 @@ record ImaginedStore(InstantSource clock) implements ObjectStore {
     }
 
     @Override
-    public StoredObject put(String key, InputStream content) {
+    public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
         throw onlyLooksUp();
     }
 

@@ -1,8 +1,10 @@
 package io.tallyhouse.model.store;
 
+import com.google.protobuf.ByteString;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Write-once objects, reachable from any node. Calls block, and fail with a {@link
@@ -21,8 +23,15 @@ public interface ObjectStore {
      *
      * <p>Writing the same bytes to an existing key returns that object, since clients resend after a lost reply.
      * Other bytes fail with {@code ALREADY_EXISTS}.
+     *
+     * @param md5 asked once the content has ended, and kept with a new object
      */
-    StoredObject put(String key, InputStream content);
+    StoredObject put(String key, InputStream content, Supplier<ByteString> md5);
+
+    /** Keeps no MD5, which is slow to compute and matters only to an S3 client that uploads. */
+    default StoredObject put(String key, InputStream content) {
+        return put(key, content, ByteString::empty);
+    }
 
     /** One answer a key, in order. An object that is reported is safe to commit. */
     List<Optional<StoredObject>> statAll(List<String> keys);

@@ -3,6 +3,7 @@ package io.tallyhouse.model.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The object store on the heap, for other modules' tests. It is safe for any number of threads. */
 public final class MemoryObjectStore implements ObjectStore {
@@ -41,21 +43,22 @@ public final class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public StoredObject put(String key, InputStream content) {
+    public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
         if (key.isEmpty() || key.getBytes(UTF_8).length > MAX_KEY_BYTES) {
             throw Failure.INVALID.because("a key has 1 to " + MAX_KEY_BYTES + " bytes");
         }
         try {
-            return keep(key, content.readAllBytes());
+            return keep(key, content.readAllBytes(), md5.get());
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
     }
 
-    private synchronized StoredObject keep(String key, byte[] bytes) {
+    private synchronized StoredObject keep(String key, byte[] bytes, ByteString md5) {
         int crc32c = Hashing.crc32c().hashBytes(bytes).asInt();
         Held held = objects.computeIfAbsent(
-                key, _ -> new Held(new StoredObject(key, ++lastWriteId, bytes.length, clock.millis(), crc32c), bytes));
+                key,
+                _ -> new Held(new StoredObject(key, ++lastWriteId, bytes.length, clock.millis(), crc32c, md5), bytes));
         if (!Arrays.equals(held.bytes(), bytes)) {
             throw Failure.ALREADY_EXISTS.because("object " + key + " already exists with other content");
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.simulation.clients;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
@@ -12,8 +13,8 @@ import java.util.function.Supplier;
 /** A store whose calls take time on the way there and back, now and then long enough to outlast a lease. */
 record SlowStore(World world, ObjectStore store) implements ObjectStore {
     @Override
-    public StoredObject put(String key, InputStream content) {
-        return slowly(() -> store.put(key, content));
+    public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
+        return slowly(() -> store.put(key, content, md5));
     }
 
     @Override

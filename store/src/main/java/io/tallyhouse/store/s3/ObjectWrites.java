@@ -1,32 +1,34 @@
 package io.tallyhouse.store.s3;
 
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.function.Supplier;
 
 /** PutObject. */
 record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBytes) {
-    private static final String MARKER_ETAG = "\"d41d8cd98f00b204e9800998ecf8427e\"";
-
     void put(Call call) throws IOException {
         call.grant().checkWrite(call.key());
         Payload payload = call.payload(maxObjectBytes);
-        String tag;
+        MessageDigest digest = ChecksumAlgorithm.messageDigest("MD5");
+        Supplier<ByteString> md5 = Suppliers.memoize(() -> ByteString.copyFrom(digest.digest()));
         if (ObjectKeys.isDirectoryMarker(call.key())) {
             if (payload.content().read() >= 0) {
                 throw markerWithContent();
             }
-            tag = MARKER_ETAG;
         } else {
             checkConditions(call);
-            StoredObject object = store.put(call.key(), payload.content());
-            giveReceipt(call, object);
-            tag = ETags.of(object);
+            giveReceipt(call, store.put(call.key(), new DigestInputStream(payload.content(), digest), md5));
         }
-        payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, tag));
+        // Clients check it, also when the key already held these bytes with no MD5.
+        payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, ETags.of(md5.get())));
         call.exchange().send(HttpResponseStatus.OK);
     }
 

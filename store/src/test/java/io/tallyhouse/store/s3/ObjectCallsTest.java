@@ -17,6 +17,7 @@ import io.tallyhouse.model.store.CredentialIssuer.Access;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.utils.Md5Utils;
 
 class ObjectCallsTest {
     private final WatchedStore store = new WatchedStore();
@@ -44,7 +46,9 @@ class ObjectCallsTest {
         assertThat(front.get(KEY)).isEqualTo(randomBytes(size));
         var head = front.client.headObject(request -> request.bucket(BUCKET).key(KEY));
         assertThat(head.contentLength()).isEqualTo(size);
-        assertThat(head.eTag()).isEqualTo(tag);
+        assertThat(head.eTag())
+                .isEqualTo(tag)
+                .isEqualTo('"' + HexFormat.of().formatHex(Md5Utils.computeMD5Hash(randomBytes(size))) + '"');
         assertThat(head.lastModified().getEpochSecond())
                 .isEqualTo(store.stat(KEY).orElseThrow().writtenAtMs() / 1000);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.store.s3;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
@@ -9,6 +10,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A store in memory that counts what is listed, and lets a test act before each write or read. */
@@ -20,9 +22,9 @@ final class WatchedStore implements ObjectStore {
     private final ObjectStore objects = new MemoryObjectStore(InstantSource.system());
 
     @Override
-    public StoredObject put(String key, InputStream content) {
+    public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
         beforePut.run();
-        return objects.put(key, content);
+        return objects.put(key, content, md5);
     }
 
     @Override
