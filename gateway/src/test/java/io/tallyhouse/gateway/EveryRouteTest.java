@@ -29,7 +29,7 @@ class EveryRouteTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
             (backend, store) -> List.of(
-                    new EventRoutes(backend, new NoEvents(backend)),
+                    new EventRoutes(backend, new NoEvents(backend), Duration.ofHours(1)),
                     new AuditRoutes(_ -> Map.of()),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS))));

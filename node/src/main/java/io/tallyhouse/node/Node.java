@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.Housekeeper;
+import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.cluster.ClusterNode;
@@ -206,7 +207,7 @@ final class Node implements AutoCloseable {
                 security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
-                        new EventRoutes(backend, ingest),
+                        new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
                         new QueryRoutes(backend, queries, new Paging(config.secret())),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page)),

@@ -6,6 +6,7 @@ import com.google.common.net.MediaType;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.Work;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
@@ -23,12 +24,13 @@ import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
 import io.tallyhouse.model.events.Receipt;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /** Takes events for a table, and makes the table first if asked to. */
-public record EventRoutes(Backend backend, EventSink sink) implements RouteSet {
+public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
         routes.tenant(POST, Routes.TABLE + "/events", this::post);
@@ -70,6 +72,10 @@ public record EventRoutes(Backend backend, EventSink sink) implements RouteSet {
                 throw Failure.NO_SUCH_TABLE.because(refusal.getMessage() + "; create=true makes it from these events");
             }
         }
+        // Whatever would refuse the post must do so before there is a table.
+        post.key()
+                .ifPresent(key ->
+                        KeyLifetimes.requireRecent(key.getKey(), backend.clock().millis(), keyLifetime.toMillis()));
         create(request, sink.firstDefinition(request.tenant().id(), post, request.query("partition-by")));
         return backend.onTable(request, table -> sink.append(table, post));
     }

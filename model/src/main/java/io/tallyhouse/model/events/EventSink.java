@@ -10,7 +10,7 @@ public interface EventSink {
     Receipt append(TableRef table, EventPost post);
 
     /**
-     * The definition of a table that can take these events. It changes nothing.
+     * The definition of a table that can take these events, or the refusal that it would give. It changes nothing.
      *
      * @param partitionBy the field whose day partitions the table, or {@code none}; if absent, the event's time
      */

@@ -6,11 +6,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.client.Events;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.events.EventOptions;
+import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.worker.ingest.rows.Rows;
 import io.tallyhouse.worker.ingest.text.Event;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /** One request's worth of a file's events, written out again as CSV or JSON Lines. Values keep their spelling. */
@@ -71,8 +75,21 @@ final class EventPart {
     }
 
     Receipt post(Events events, UUID key) {
+        return withFileLines(() -> events.post(text.toString().getBytes(UTF_8), key));
+    }
+
+    /** Refuses JSON as a new table with this spec would. */
+    void rehearse(PartitionSpec spec, Map<String, String> given) {
+        Map<String, String> all = new HashMap<>(given);
+        all.putAll(Map.of("charset", UTF_8.name(), "format", "json"));
+        EventOptions options = EventOptions.parse(name -> Optional.ofNullable(all.get(name)));
+        EventPost post = new EventPost(ByteString.copyFromUtf8(text.toString()), options, Optional.empty());
+        withFileLines(() -> Rows.rehearse(post, spec, _ -> {}));
+    }
+
+    private <T> T withFileLines(Supplier<T> reading) {
         try {
-            return events.post(text.toString().getBytes(UTF_8), key);
+            return reading.get();
         } catch (RequestException failed) {
             String inFile = LINE.matcher(failed.getMessage())
                     .replaceFirst(found -> "line " + fileLines.get(Long.valueOf(found.group(1))));

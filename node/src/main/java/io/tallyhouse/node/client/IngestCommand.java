@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.UUIDUtil;
@@ -100,7 +101,7 @@ public final class IngestCommand extends ClientCommand {
         options.asTenant(tenant -> {
             if (ParquetEvents.isParquet(file)) {
                 try (ParquetEvents rows = new ParquetEvents(file, reading.ignored())) {
-                    send(tableFor(rows, tenant, name).events(), rows::next, Optional.empty());
+                    send(tableFor(rows, reading, tenant, name).events(), rows::next, Optional.empty());
                 }
                 return;
             }
@@ -117,7 +118,8 @@ public final class IngestCommand extends ClientCommand {
     }
 
     /** Parquet says what its types are, so none is guessed. */
-    private Table tableFor(ParquetEvents rows, Tenant tenant, TableIdentifier name) {
+    private Table tableFor(ParquetEvents rows, EventOptions reading, Tenant tenant, TableIdentifier name)
+            throws IOException {
         Table target;
         try {
             target = tenant.table(name);
@@ -126,8 +128,13 @@ public final class IngestCommand extends ClientCommand {
                 throw missing;
             }
             Schema schema = rows.schema();
-            target = tenant.createTable(
-                    name, schema, EventDefinitions.byDay(schema, Optional.ofNullable(partitionBy)), Map.of());
+            PartitionSpec byDay = EventDefinitions.byDay(schema, Optional.ofNullable(partitionBy));
+            // A first part that is refused must leave no table behind.
+            try (ParquetEvents again = new ParquetEvents(file, reading.ignored())) {
+                skip(again::next);
+                EventPart.read(again::next, Optional.empty(), partChars).rehearse(byDay, given);
+            }
+            target = tenant.createTable(name, schema, byDay, Map.of());
         }
         rows.checkColumns(target.schema());
         return target;
@@ -145,11 +152,7 @@ public final class IngestCommand extends ClientCommand {
         long before = skipped;
         long startNanos = System.nanoTime();
         try {
-            for (long passed = 0; passed < before; passed++) {
-                if (source.get() == null) {
-                    throw Failure.INVALID.because("there are only %d events to skip".formatted(passed));
-                }
-            }
+            skip(source);
             Receipt last = null;
             for (EventPart part = EventPart.read(source, delimiter, partChars);
                     !part.isEmpty();
@@ -173,6 +176,14 @@ public final class IngestCommand extends ClientCommand {
                             failed);
         } finally {
             Runtime.getRuntime().removeShutdownHook(interrupted);
+        }
+    }
+
+    private void skip(Supplier<@Nullable Event> source) {
+        for (long passed = 0; passed < skipped; passed++) {
+            if (source.get() == null) {
+                throw Failure.INVALID.because("there are only %d events to skip".formatted(passed));
+            }
         }
     }
 

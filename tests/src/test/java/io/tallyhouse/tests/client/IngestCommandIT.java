@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -20,8 +21,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.example.data.Group;
@@ -122,6 +126,36 @@ class IngestCommandIT {
                 .isInstanceOfSatisfying(
                         RequestException.class,
                         refusal -> assertThat(refusal.failure()).isEqualTo(Failure.NO_SUCH_TABLE));
+    }
+
+    @Test
+    void aFirstPostThatItsOwnTableWouldRefuseLeavesNone() throws IOException {
+        var events = tenant.events(NAME).with("create", "true");
+        String days = IntStream.rangeClosed(0, 1000)
+                .mapToObj(day -> LocalDate.EPOCH.plusDays(day).toString())
+                .collect(Collectors.joining("\n", "at\n", ""));
+        UUID keyFrom1970 = UUID.fromString("00000001-0000-7000-8000-000000000000");
+
+        assertThatThrownBy(() -> events.post(days)).hasMessageContaining("at most 1000 partitions");
+        assertThatThrownBy(() -> events.post("at\n2027-01-05".getBytes(UTF_8), keyFrom1970))
+                .hasMessageContaining("too old");
+        ingest(parquet("a", 1), "--create").failsWith(1, "finer than a microsecond");
+        assertThat(tenant.tables(Events.NAMESPACE)).isEmpty();
+    }
+
+    @Test
+    void sqlFindsValuesAsTheyWereMeant() {
+        Queries sql = tenant.queries().in(Events.NAMESPACE.toString());
+        var events = tenant.events(NAME).with("create", "true").with("partition-by", "none");
+        events.post("{\"id\": 1, \"plan\": \"pro\"} {\"id\": 2, \"plan\": 5}");
+        events.post("{\"id\": 3, \"plan\": 7} {\"id\": 4, \"plan\": \"pro\"}");
+        events.post("id,plan,rate\n5,pro,.097\n6,,9\n7,,10");
+
+        assertThat(sql.submit("SELECT list(id ORDER BY id) FILTER (plan = 'pro'), max(rate), min(rate) FROM t")
+                        .rows()
+                        .rows()
+                        .map(Object::toString))
+                .containsExactly("[[1,4,5],10.0,0.097]");
     }
 
     @Test

@@ -87,7 +87,10 @@ public final class Ingest implements EventSink, AutoCloseable {
                 memory -> Rows.read(post, none, PartitionSpec.unpartitioned(), eventTime, memory::use)
                         .columns()
                         .schema());
-        return EventDefinitions.first(schema, partitionBy);
+        DefinitionChange definition = EventDefinitions.first(schema, partitionBy);
+        PartitionSpec spec = EventDefinitions.byDay(schema, partitionBy);
+        encoders.run(tenant, memory -> Rows.rehearse(post, spec, memory::use));
+        return definition;
     }
 
     @Override

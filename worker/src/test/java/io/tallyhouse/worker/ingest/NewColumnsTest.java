@@ -15,6 +15,8 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NewColumnsTest {
     private static final NestedField ID = TestTable.EVENTS.findField("id");
@@ -55,6 +57,59 @@ class NewColumnsTest {
                         "nanos string");
         assertThat(Sender.rows(table).getLast())
                 .startsWith("2|null|02134|9007199254740993|0.123456789012345678|123456789012345678901234567890|");
+    }
+
+    @Test
+    void aStringBesideOtherKindsOfValueHasNoQuotes() {
+        sender.send(
+                table,
+                "{'id':1,'a':'pro','b':'pro','c':'pro','d':1.50}{'id':2,'a':5,'b':true,'c':{'k':'v'},'d':false}");
+        sender.send(table, "{'id':3,'a':[1],'b':7,'c':'x','d':'pro'}");
+        sender.send(table, "id,a,b,c,d\n4,pro,007,{,pro");
+        assertThat(Sender.rows(table))
+                .containsExactly(
+                        "1|null|pro|pro|pro|1.50",
+                        "2|null|5|true|{\"k\":\"v\"}|false",
+                        "3|null|[1]|7|x|pro",
+                        "4|null|pro|007|{|pro");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    .097   | 0.097
+                    -.5    | -0.5
+                    +.5    | 0.5
+                    5.     | 5.0
+                    +5     | 5.0
+                    +1.5   | 1.5
+                    .5e3   | 500.0
+                    1.E2   | 100.0
+                    inf    | Infinity
+                    -Inf   | -Infinity
+                    nan    | NaN
+                    ' NaN' | NaN
+                    """)
+    void everySpellingOfANumberIsOneBesideOthers(String cell, String value) {
+        sender.send(table, "id,n\n1,%s\n2,9\n3,10".formatted(cell));
+        assertThat(Sender.rows(table)).containsExactly("1|null|" + value, "2|null|9.0", "3|null|10.0");
+    }
+
+    @Test
+    void whatMayBeTextIsANumberOnlyBesideNumbers() {
+        sender.send(table, "id,dial,name,phone,code\n1,+49,Nan,+4915112345678,01e5\n2,+1,Inf,7,7");
+        sender.send(table, "{'id':3,'ratio':'NaN','word':'NaN'}{'id':4,'ratio':0.5}");
+        assertThat(Sender.columns(table))
+                .endsWith("dial string", "name string", "phone string", "code string", "ratio double", "word string");
+    }
+
+    @Test
+    void aNumberWithACommaIsReadByItsMarkOrRefused() {
+        byte[] events = Sender.bytes("id;n\n1;,097\n2;1,5E+03\n3;9");
+        assertThatThrownBy(() -> sender.send(table, events, "")).hasMessageContaining("ambiguous");
+        assertThatThrownBy(() -> sender.send(table, Sender.bytes("id;n\n1;1.234,5\n2;9"), "decimal-mark=comma"))
+                .hasMessageContaining("thousands cannot be grouped");
+        sender.send(table, events, "decimal-mark=comma");
+        assertThat(Sender.rows(table)).containsExactly("1|null|0.097", "2|null|1500.0", "3|null|9.0");
     }
 
     @Test

@@ -31,6 +31,9 @@ record Converter(Scalars scalars, LongConsumer memory) {
     /** The comment of a string column that holds any value as JSON. */
     static final String JSON_COLUMN = "JSON";
 
+    /** The comment of one that holds a string as it is, and any other value as JSON. */
+    static final String MIXED_COLUMN = "any value";
+
     private static final int OBJECT_BYTES = 32;
     private static final int BUFFER_BYTES = 72;
 
@@ -49,6 +52,7 @@ record Converter(Scalars scalars, LongConsumer memory) {
                 case Types.ListType list -> list(nested(value, Kind.ARRAY), list);
                 case Types.MapType map -> map(nested(value, Kind.OBJECT), map);
                 case Types.StringType _ when JSON_COLUMN.equals(column.doc()) -> Scalars.utf8(json(value));
+                case Types.StringType _ when MIXED_COLUMN.equals(column.doc()) -> Scalars.utf8(value.text());
                 default -> scalars.read(value, type);
             };
             memory.accept(result instanceof ByteBuffer bytes ? BUFFER_BYTES + bytes.remaining() : OBJECT_BYTES);

@@ -10,11 +10,14 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses a new column's type from all the values that one post has for it. */
 final class Guess {
-    /** Leading zeros and plus signs mark codes and phone numbers, which are text. */
-    private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?");
+    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?");
+    private static final Pattern DIALLING_CODE = Pattern.compile("\\+\\d+");
+    private static final Pattern GROUPED_THOUSANDS =
+            Pattern.compile("[-+]?[1-9]\\d{0,2}((,\\d{3})+(\\.\\d+)?|(\\.\\d{3})+,\\d+)");
 
     private static final Pattern ID_NAME = Pattern.compile("(?i:(.*[^a-z])?id)|.*[a-z](Id|ID)");
     private static final Type WIDE_DECIMAL = Types.DecimalType.of(38, 18);
@@ -22,6 +25,8 @@ final class Guess {
     private enum Shape {
         BOOLEAN,
         NUMBER,
+        /** Such as {@code +49} or {@code nan}: a number only beside others. */
+        NUMBER_OR_TEXT,
         DATE,
         LOCAL_TIME,
         INSTANT,
@@ -30,6 +35,8 @@ final class Guess {
     }
 
     private static final Set<Shape> TIMES = EnumSet.of(Shape.DATE, Shape.LOCAL_TIME, Shape.INSTANT);
+
+    private static final Set<Shape> NUMBERS = EnumSet.of(Shape.NUMBER, Shape.NUMBER_OR_TEXT);
 
     final String name;
     final long firstLine;
@@ -59,7 +66,7 @@ final class Guess {
         }
         Shape shape = shapeOf(value);
         shapes.add(shape);
-        if (shape == Shape.NUMBER) {
+        if (NUMBERS.contains(shape)) {
             numberTypes.removeIf(type -> !fits(value, type));
             // A double may hold this one by luck, but not its neighbours.
             if (Numbers.isLongBeyondDoubles(value.text().strip())) {
@@ -83,12 +90,23 @@ final class Guess {
             return NestedField.optional(id, name, Types.BooleanType.get());
         }
         // Reading an ambiguous number as a double fails with the advice that its sender needs.
-        if (shapes.equals(Set.of(Shape.NUMBER)) && (ambiguousNumber || !numberTypes.isEmpty())) {
+        if (shapes.contains(Shape.NUMBER)
+                && NUMBERS.containsAll(shapes)
+                && (ambiguousNumber || !numberTypes.isEmpty())) {
             return NestedField.optional(
                     id, name, numberTypes.isEmpty() ? Types.DoubleType.get() : numberTypes.getFirst());
         }
-        boolean text = kinds.equals(Set.of(Value.Kind.CELL)) || kinds.equals(Set.of(Value.Kind.STRING));
-        return NestedField.optional(id, name, Types.StringType.get(), text ? null : Converter.JSON_COLUMN);
+        return NestedField.optional(id, name, Types.StringType.get(), textComment());
+    }
+
+    /** In JSON a string has quotes, which no comparison with it expects. */
+    private @Nullable String textComment() {
+        if (kinds.equals(Set.of(Value.Kind.CELL)) || kinds.equals(Set.of(Value.Kind.STRING))) {
+            return null;
+        }
+        return shapes.contains(Shape.NESTED) && !kinds.contains(Value.Kind.STRING)
+                ? Converter.JSON_COLUMN
+                : Converter.MIXED_COLUMN;
     }
 
     private Type timeType() {
@@ -105,7 +123,7 @@ final class Guess {
             case BOOLEAN -> Shape.BOOLEAN;
             case NUMBER -> Shape.NUMBER;
             case OBJECT, ARRAY -> Shape.NESTED;
-            case STRING -> timeOrText(value.text());
+            case STRING -> Scalars.notFinite(value).isPresent() ? Shape.NUMBER_OR_TEXT : timeOrText(value.text());
             case CELL -> {
                 String cell = value.text().strip();
                 if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
@@ -115,11 +133,14 @@ final class Guess {
                 if (Moment.isYearLast(cell)) {
                     yield Shape.DATE;
                 }
-                boolean number = PLAIN_NUMBER.matcher(cell).matches()
-                        || Scalars.hasComma(cell)
-                        || Scalars.NOT_FINITE.contains(cell);
-                ambiguousNumber |= number && scalars.isAmbiguous(cell);
-                yield number ? Shape.NUMBER : timeOrText(cell);
+                if (Scalars.hasComma(cell)
+                        || Scalars.NOT_FINITE.contains(cell)
+                        || (NUMBER.matcher(cell).matches() && !Scalars.isCode(cell))) {
+                    ambiguousNumber |= scalars.isAmbiguous(cell)
+                            || GROUPED_THOUSANDS.matcher(cell).matches();
+                    yield DIALLING_CODE.matcher(cell).matches() ? Shape.NUMBER_OR_TEXT : Shape.NUMBER;
+                }
+                yield Scalars.notFinite(value).isPresent() ? Shape.NUMBER_OR_TEXT : timeOrText(cell);
             }
         };
     }

@@ -52,6 +52,12 @@ public record Rows(Columns columns, Map<Partition, List<StructLike>> byPartition
         }
     }
 
+    /** Refuses the post as a new table with this spec and its schema would, and otherwise counts its rows. */
+    public static long rehearse(EventPost post, PartitionSpec spec, LongConsumer memory) {
+        Columns columns = new Columns(spec.schema(), spec.schema().highestFieldId(), List.of(spec), Map::of);
+        return read(post, columns, spec, Optional.empty(), memory).count();
+    }
+
     /** How many events a post has, whether or not they would fit its table now. */
     public static long count(EventPost post) {
         try (EventReader events = open(post)) {

@@ -3,6 +3,7 @@ package io.tallyhouse.worker.ingest.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Range;
 import io.tallyhouse.model.events.EventOptions;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -29,9 +31,9 @@ import org.apache.iceberg.util.DateTimeUtil;
  */
 record Scalars(EventOptions options, boolean semicolons) {
     static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
-    private static final Pattern WITH_COMMA = Pattern.compile("[-+]?\\d[\\d.]*,[\\d,.]*\\d");
+    private static final Pattern WITH_COMMA = Pattern.compile("[-+]?(\\d[\\d.]*,[\\d,.]*\\d|,\\d+)([eE][-+]?\\d+)?");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
-    private static final Pattern CODE = Pattern.compile("[-+]?0\\d[\\d.,]*|\\+\\d{7,}");
+    private static final Pattern CODE = Pattern.compile("[-+]?0\\d[\\d.,]*([eE][-+]?\\d+)?|\\+\\d{7,}");
     private static final Pattern EPOCH = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Pattern UUID_FORM = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     /** The years 1 to 9999. A time outside them was surely counted in another unit. */
@@ -48,9 +50,8 @@ record Scalars(EventOptions options, boolean semicolons) {
             case Types.IntegerType _ -> Numbers.toInt(numeral(value));
             case Types.LongType _ -> Numbers.toLong(numeral(value));
             case Types.FloatType _ ->
-                NOT_FINITE.contains(value.text()) ? Float.parseFloat(value.text()) : Numbers.toFloat(numeral(value));
-            case Types.DoubleType _ ->
-                NOT_FINITE.contains(value.text()) ? Double.parseDouble(value.text()) : Numbers.toDouble(numeral(value));
+                notFinite(value).map(Double::floatValue).orElseGet(() -> Numbers.toFloat(numeral(value)));
+            case Types.DoubleType _ -> notFinite(value).orElseGet(() -> Numbers.toDouble(numeral(value)));
             // Iceberg's own JSON writes a decimal as a string.
             case Types.DecimalType decimal ->
                 Numbers.toDecimal(value.kind() == Kind.STRING ? value.text() : numeral(value), decimal);
@@ -74,6 +75,24 @@ record Scalars(EventOptions options, boolean semicolons) {
         return ByteBuffer.wrap(text.getBytes(UTF_8));
     }
 
+    /** Python, R and DuckDB each spell these in their own way in CSV. */
+    static Optional<Double> notFinite(Value value) {
+        if (value.kind() != Kind.CELL) {
+            return NOT_FINITE.contains(value.text()) ? Optional.of(Double.valueOf(value.text())) : Optional.empty();
+        }
+        return switch (Ascii.toLowerCase(value.text().strip())) {
+            case "nan", "-nan" -> Optional.of(Double.NaN);
+            case "inf", "+inf", "infinity", "+infinity" -> Optional.of(Double.POSITIVE_INFINITY);
+            case "-inf", "-infinity" -> Optional.of(Double.NEGATIVE_INFINITY);
+            default -> Optional.empty();
+        };
+    }
+
+    /** A leading zero, or a plus sign before many digits, marks a code or phone number. */
+    static boolean isCode(String text) {
+        return CODE.matcher(text).matches();
+    }
+
     static boolean hasComma(String cell) {
         return cell.indexOf(',') >= 0 && WITH_COMMA.matcher(cell).matches();
     }
@@ -90,7 +109,7 @@ record Scalars(EventOptions options, boolean semicolons) {
                 && (type instanceof Types.LongType
                         || type instanceof Types.DoubleType
                         || type instanceof Types.DecimalType)
-                && CODE.matcher(value.text().strip()).matches();
+                && isCode(value.text().strip());
     }
 
     private String numeral(Value value) {
