@@ -67,6 +67,11 @@ public final class Commit {
         return with("read-snapshot-id", snapshotId);
     }
 
+    /** Lands only if nothing but blind appends and replaces came after this snapshot, and is itself no blind append. */
+    public Commit uneditedSince(long snapshotId) {
+        return with("unedited-since", snapshotId);
+    }
+
     /** Lands only if this is still the table's schema. */
     public Commit onSchema(int schemaId) {
         return with("schema-id", schemaId);

@@ -14,6 +14,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.EditCheck;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
@@ -152,6 +153,11 @@ final class ShardTables implements Tables {
     @Override
     public FilePage changes(TableId table, ChangeScan scan) {
         return shards.read(query(target(table)).setChanges(scan)).getFiles();
+    }
+
+    @Override
+    public EditCheck editsAfter(TableRef table, FileScan read) {
+        return shards.read(query(target(table)).setEdits(read)).getEdits();
     }
 
     @Override

@@ -24,8 +24,9 @@ import java.util.Set;
 final class CommitJson {
     private static final String BASE = "base-snapshot-id";
     private static final String READ = "read-snapshot-id";
-    private static final Set<String> FIELDS =
-            Set.of("table-uuid", "operation", "add-files", "remove-files", BASE, READ, "schema-id", "summary");
+    private static final String UNEDITED = "unedited-since";
+    private static final Set<String> FIELDS = Set.of(
+            "table-uuid", "operation", "add-files", "remove-files", BASE, READ, UNEDITED, "schema-id", "summary");
 
     private CommitJson() {}
 
@@ -64,6 +65,7 @@ final class CommitJson {
         commit.addSnapshots(snapshot);
         body.optionalCount(BASE).ifPresent(commit::setBaseSnapshotId);
         body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
+        body.optionalCount(UNEDITED).ifPresent(commit::setUneditedSince);
         return commit.build();
     }
 

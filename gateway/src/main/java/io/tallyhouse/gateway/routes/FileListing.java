@@ -36,15 +36,8 @@ public record FileListing(Tables tables, Paging paging) {
      * @param snapshot asked only for the first page; empty means the head
      */
     Response page(Request request, String listing, TableRef table, Supplier<OptionalLong> snapshot) {
-        String filter = request.query("filter").orElse("");
-        if (!filter.isEmpty()) {
-            // The shard's parser recurses, so the nesting is bounded here.
-            Json.parse(filter.getBytes(UTF_8), "the filter");
-        }
         String scope = Paging.scope(request, listing);
-        FileScan.Builder scan =
-                FileScan.newBuilder().setFilterJson(filter).setLimit(Paging.pageSize(request, MAX_PAGE_FILES));
-        request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
+        FileScan.Builder scan = filtered(request).setLimit(Paging.pageSize(request, MAX_PAGE_FILES));
         paging.position(request, scope)
                 .map(bytes -> TablePosition.decode(bytes).within(table))
                 .ifPresentOrElse(
@@ -63,6 +56,17 @@ public record FileListing(Tables tables, Paging paging) {
                         .isPresent()
                 ? binary(table.id(), layout, page, nextToken)
                 : json(table.id(), layout, FilePages.parse(page), nextToken);
+    }
+
+    static FileScan.Builder filtered(Request request) {
+        String filter = request.query("filter").orElse("");
+        if (!filter.isEmpty()) {
+            // The shard's parser recurses, so the nesting is bounded here.
+            Json.parse(filter.getBytes(UTF_8), "the filter");
+        }
+        FileScan.Builder scan = FileScan.newBuilder().setFilterJson(filter);
+        request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
+        return scan;
     }
 
     private static Response binary(TableId table, TableLayout layout, EncodedFilePage page, String nextToken) {

@@ -17,6 +17,8 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.EditCheck;
+import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
@@ -34,6 +36,7 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
                 Routes.TABLE + "/snapshots",
                 request -> backend.onTable(request, table -> snapshots(request, table)));
         routes.tenant(GET, Routes.TABLE + "/files", this::files);
+        routes.tenant(GET, Routes.TABLE + "/edits", this::edits);
         routes.tenant(
                 POST,
                 Routes.TABLE + "/restore",
@@ -58,6 +61,16 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
         SnapshotChoice choice = SnapshotChoice.inQuery(request);
         return backend.onTable(
                 request, table -> files.page(request, "files", table, () -> choice.resolve(tables(), table)));
+    }
+
+    private Response edits(Request request) {
+        FileScan read = FileListing.filtered(request)
+                .setSnapshotId(request.queryNumber("after")
+                        .orElseThrow(() -> Failure.INVALID.because("give the snapshot that was read as after")))
+                .build();
+        EditCheck check = backend.onTable(request, table -> tables().editsAfter(table, read));
+        return Response.json(
+                Json.object().put("overlaps", check.getOverlaps()).put("snapshot-id", check.getThroughSnapshot()));
     }
 
     private Response restore(Request request) {

@@ -47,6 +47,9 @@ public interface Tables {
 
     FilePage changes(TableId table, ChangeScan scan);
 
+    /** @param read the snapshot that a writer read, and the filter that it read with */
+    EditCheck editsAfter(TableRef table, FileScan read);
+
     TableStatistics statistics(TableRef table);
 
     /** The rendering of this name with the highest snapshot id that is at most {@code snapshotId} and readable. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
@@ -13,6 +14,7 @@ import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.engine.write.Changes;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,11 @@ final class Execution {
         Outcome run(Sandbox sandbox, Scans scans);
     }
 
-    private static final int MAX_ROUNDS = 5;
+    /** Each lost round is another writer's win, so a short statement keeps trying until a crowd has had its turns. */
+    private static final int MIN_ROUNDS = 5;
+
+    private static final Duration MIN_PERSISTENCE = Duration.ofMinutes(5);
+    private static final long MAX_PAUSE_MS = 250;
     private static final int MAX_PROPOSALS = 10;
     private static final Duration FIRST_RENEWAL = Duration.ofSeconds(5);
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(30);
@@ -42,19 +48,23 @@ final class Execution {
         this.saved = Checkpoints.parse(attempt.checkpoint());
     }
 
-    Outcome run(Function<Work, Outcome> sandboxes) {
+    Outcome run(Function<Work, Outcome> sandboxes) throws InterruptedException {
+        Stopwatch trying = Stopwatch.createStarted();
         for (int round = 1; ; round++) {
             conflict = null;
             try {
                 return sandboxes.apply(this::round);
             } catch (RequestException failure) {
-                if (!failure.equals(conflict) || round == MAX_ROUNDS) {
+                if (!failure.equals(conflict)
+                        || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
                     throw failure;
                 }
             }
             Map<String, Source> stale = saved.getSourcesMap();
             save(Map.of());
             Sources.releaseQuietly(tenant, stale);
+            // Those that lost together would otherwise race again in step.
+            Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_PAUSE_MS));
         }
     }
 

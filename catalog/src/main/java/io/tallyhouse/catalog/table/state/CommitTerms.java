@@ -22,12 +22,16 @@ final class CommitTerms {
                     .formatted(commit.getBaseSnapshotId(), head.getSnapshotId()));
         }
         if (table.snapshotIds().isSkipped(commit.getReadSnapshotId())
+                || table.snapshotIds().isSkipped(commit.getUneditedSince())
                 || (commit.hasLayoutVersion()
                         && commit.getLayoutVersion() < table.snapshotIds().lastSkipped())) {
             throw Failure.CONFLICT.because("the catalog was rebuilt from an older copy after the table was read");
         }
         if (commit.hasReadSnapshotId() && commit.getReadSnapshotId() > head.getSnapshotId()) {
             throw Failure.INVALID.because("the table has no snapshot " + commit.getReadSnapshotId());
+        }
+        if (commit.hasUneditedSince()) {
+            Edits.requireNoneAfter(table, commit.getUneditedSince());
         }
         if (commit.hasSchemaId() && commit.getSchemaId() != head.getSchemaId()) {
             throw Failure.CONFLICT.because("the commit is for schema %d, but the table has schema %d"

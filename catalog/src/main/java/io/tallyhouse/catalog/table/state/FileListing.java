@@ -13,6 +13,7 @@ import io.tallyhouse.model.catalog.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SchemaParser;
@@ -38,13 +39,18 @@ final class FileListing {
         if (scan.hasPartition()) {
             choices.add(new OnePartition(scan.getPartition()));
         }
-        if (!scan.getFilterJson().isEmpty() && keepsItsMeaning(table, scan)) {
-            choices.add(new RowFilter(layout(table), scan.getFilterJson()));
-        }
+        rowFilter(table, scan).ifPresent(choices::add);
         try (EntryCursor cursor =
                 new EntryCursor(table, snapshotId, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
             return fill(cursor, snapshotId, scan, choices);
         }
+    }
+
+    /** Empty if the scan's filter rules nothing out. */
+    Optional<FileChoice> rowFilter(TableView table, FileScan scan) {
+        return !scan.getFilterJson().isEmpty() && keepsItsMeaning(table, scan)
+                ? Optional.of(new RowFilter(layout(table), scan.getFilterJson()))
+                : Optional.empty();
     }
 
     private static EncodedFilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {

@@ -177,6 +177,10 @@ final class Landing {
         if (step == added.size() - 1) {
             commit.getKeysList().forEach(key -> row.addRequestKeys(key.getKey()));
         }
+        if (Edits.isEdit(commit, draft)) {
+            row.setPreviousEdit(table.row.getLastEdit());
+            table.row.setLastEdit(snapshot.getId());
+        }
         table.put(table.key(RowKind.SNAPSHOT).addLong(snapshot.getId()), row.build());
         head.setSnapshotId(snapshot.getId())
                 .setAlias(snapshot.getAlias())

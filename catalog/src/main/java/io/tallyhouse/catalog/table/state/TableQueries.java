@@ -77,6 +77,9 @@ final class TableQueries {
             case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(History.at(table, query.getSnapshotAtWallMs()));
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setFiles(ChangeListing.changes(table, query.getChanges()));
+            case EDITS ->
+                reply.setEdits(Edits.check(
+                        table, query.getEdits().getSnapshotId(), listing.rowFilter(table, query.getEdits())));
             case STATISTICS -> reply.setHead(table.row.getHead()).addAllColumns(Narrowing.shown(table));
             case LATEST_RENDERING -> {
                 Rendering wanted = query.getLatestRendering();

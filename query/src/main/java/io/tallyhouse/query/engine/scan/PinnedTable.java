@@ -12,6 +12,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
 import java.io.IOException;
@@ -139,13 +140,7 @@ public final class PinnedTable {
     }
 
     public FileListing files(Expression filter) {
-        Route files = route(tenant, pinId()).to("files");
-        if (filter.op() != Expression.Operation.TRUE && countTerms(filter) <= MAX_FILTER_TERMS) {
-            String json = ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
-            files = json.length() > MAX_FILTER_CHARS
-                    ? files
-                    : files.with("filter", json).with("filter-schema-id", schema.schemaId());
-        }
+        Route files = filtered(route(tenant, pinId()).to("files"), filter);
         return new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
     }
 
@@ -156,6 +151,26 @@ public final class PinnedTable {
         } catch (IOException malformed) {
             throw new UncheckedIOException(malformed);
         }
+    }
+
+    /** The last edit since this snapshot, or this snapshot. It is a conflict if one may have touched such rows. */
+    public long lastHarmlessEdit(Expression read) {
+        Route edits = tenant.route(name).to("edits").with("table-uuid", uuid()).with("after", snapshotId());
+        JsonNode check = tenant.rest().get(filtered(edits, read));
+        if (check.required("overlaps").asBoolean()) {
+            throw Failure.CONFLICT.because("another write changed rows of %s that the statement read".formatted(name));
+        }
+        return check.required("snapshot-id").asLong();
+    }
+
+    private Route filtered(Route route, Expression filter) {
+        if (filter.op() == Expression.Operation.TRUE || countTerms(filter) > MAX_FILTER_TERMS) {
+            return route;
+        }
+        String json = ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
+        return json.length() > MAX_FILTER_CHARS
+                ? route
+                : route.with("filter", json).with("filter-schema-id", schema.schemaId());
     }
 
     private static int countTerms(Expression filter) {

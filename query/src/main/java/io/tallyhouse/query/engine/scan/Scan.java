@@ -10,13 +10,14 @@ public final class Scan {
     private final PinnedTable table;
     private final boolean withPlaces;
     private volatile Iterable<ScanTask> tasks;
+    private volatile Expression filter = Expressions.alwaysTrue();
 
     Scan(int id, String view, PinnedTable table, boolean withPlaces) {
         this.id = id;
         this.view = view;
         this.table = table;
         this.withPlaces = withPlaces;
-        this.tasks = matching(table, Expressions.alwaysTrue());
+        this.tasks = () -> new TaskListing(table.files(filter));
     }
 
     public PinnedTable table() {
@@ -44,7 +45,13 @@ public final class Scan {
         tasks = needed;
     }
 
-    static Iterable<ScanTask> matching(PinnedTable table, Expression filter) {
-        return () -> new TaskListing(table.files(filter));
+    /** Call it before the files are listed. */
+    void narrowTo(Expression needed) {
+        filter = needed;
+    }
+
+    /** No other rows can affect the statement. */
+    Expression filter() {
+        return filter;
     }
 }

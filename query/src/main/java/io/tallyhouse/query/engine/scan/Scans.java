@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 
 /**
@@ -79,7 +80,7 @@ public final class Scans implements AutoCloseable {
         List<Listed> listings = Parallel.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
             Scan scan = scans.get(demand.getKey());
             if (prunes) {
-                scan.narrowTo(Scan.matching(scan.table(), demand.getValue().filter()));
+                scan.narrowTo(demand.getValue().filter());
             }
             return list(scan, demand.getValue().stopsEarly());
         });
@@ -90,11 +91,21 @@ public final class Scans implements AutoCloseable {
     public void declareLoaded(String view, PinnedTable table, List<ScanTask> tasks) {
         Scan scan = declare(view, table, true);
         scan.narrowTo(tasks);
+        // They come from another scan, whose filter says which of their rows matter.
+        scan.narrowTo(Expressions.alwaysFalse());
         load(List.of(list(scan, false)));
     }
 
     public boolean reads(PinnedTable table) {
         return scans.stream().anyMatch(scan -> scan.table().uuid().equals(table.uuid()));
+    }
+
+    /** The rows of this snapshot that the statement depends on; empty if it does not read it. */
+    public Optional<Expression> rowsRead(PinnedTable table) {
+        return scans.stream()
+                .filter(scan -> scan.table().pinId().equals(table.pinId()))
+                .map(Scan::filter)
+                .reduce(Expressions::or);
     }
 
     public String withLocations(String message) {

@@ -58,7 +58,7 @@ public final class Session {
     }
 
     TableWriter writer() {
-        return new TableWriter(tenant, sandbox, statement.id());
+        return new TableWriter(tenant, sandbox, scans, statement.id());
     }
 
     Namespace home() {

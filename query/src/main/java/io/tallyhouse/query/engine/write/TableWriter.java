@@ -8,6 +8,7 @@ import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.StoredBody;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -24,7 +26,7 @@ import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads a query's rows as files, and proposes the commit that would add them. A query gives all columns, in order. */
-public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
+public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId) {
     private static final int MAX_REMOVED_FILES = 100_000;
 
     public static void requireRemovable(long files) {
@@ -54,21 +56,18 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
 
     public Supplier<Change> append(PinnedTable table, String query) {
         List<DataFile> files = write(query, Destination.of(table));
-        return commit(table, files, List.of(), rowsIn(files));
+        return commit(table, scans.rowsRead(table), files, List.of(), rowsIn(files));
     }
 
-    /** As of the pinned snapshot: rows that were appended since then stay. */
+    /** It replaces every row of the pinned snapshot, as if it had read them. Rows appended blindly since then stay. */
     public Supplier<Change> overwrite(PinnedTable table, Optional<String> query) {
         List<String> removed = allFiles(table);
         List<DataFile> files = write(query, Destination.of(table));
-        // With no file to remove, nothing else would keep two replacements from both landing.
-        return removed.isEmpty() && !files.isEmpty()
-                ? propose(table, Commit.append(files).onBase(table.snapshotId()), rowsIn(files))
-                : commit(table, files, removed, rowsIn(files));
+        return commit(table, Optional.of(Expressions.alwaysTrue()), files, removed, rowsIn(files));
     }
 
     public Supplier<Change> rewrite(PinnedTable table, Optional<String> query, List<String> removed, long rowsChanged) {
-        return commit(table, write(query, Destination.of(table)), removed, rowsChanged);
+        return commit(table, scans.rowsRead(table), write(query, Destination.of(table)), removed, rowsChanged);
     }
 
     /**
@@ -96,7 +95,9 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
         return query.map(rows -> write(rows, destination)).orElse(List.of());
     }
 
-    private Supplier<Change> commit(PinnedTable table, List<DataFile> added, List<String> removed, long rows) {
+    /** @param read the table's rows that the change depends on; empty for a blind append */
+    private Supplier<Change> commit(
+            PinnedTable table, Optional<Expression> read, List<DataFile> added, List<String> removed, long rows) {
         if (added.isEmpty() && removed.isEmpty()) {
             return Change::getDefaultInstance;
         }
@@ -104,15 +105,22 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, UUID queryId) {
                 ? Commit.append(added)
                 : (added.isEmpty() ? Commit.delete(added, removed) : Commit.overwrite(added, removed))
                         .readAt(table.snapshotId());
-        return propose(table, commit, rows);
+        return () -> {
+            Commit fitting = commit.onSchema(fittingSchemaId(table));
+            return propose(
+                    table,
+                    read.map(table::lastHarmlessEdit)
+                            .map(fitting::uneditedSince)
+                            .orElse(fitting),
+                    rows);
+        };
     }
 
-    private Supplier<Change> propose(PinnedTable table, Commit commit, long rows) {
+    private Change propose(PinnedTable table, Commit commit, long rows) {
         PartitionSpec spec = table.spec();
-        return () -> Changes.post(
+        return Changes.post(
                         tenant.route(table.name()).to("commits"),
-                        commit.onSchema(fittingSchemaId(table))
-                                .withSummary(Map.of("tallyhouse.query-id", queryId.toString()))
+                        commit.withSummary(Map.of("tallyhouse.query-id", queryId.toString()))
                                 .toJson(table.uuid(), _ -> spec))
                 .setStoredBody(StoredBody.newBuilder()
                         .setTableUuid(table.uuid().toString())

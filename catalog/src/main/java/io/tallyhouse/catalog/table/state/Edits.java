@@ -1,0 +1,82 @@
+package io.tallyhouse.catalog.table.state;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.EditCheck;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An edit is a snapshot whose writer decided by what the table held: any but a blind append or a replace. Each names the
+ * one before it, so looking through them costs nothing for the appends in between.
+ */
+final class Edits {
+    /** Past this many edits and files, an overlap is assumed. */
+    private static final int MAX_STEPS = 20_000;
+
+    private Edits() {}
+
+    static boolean isEdit(Commit commit, SnapshotDraft draft) {
+        return draft.getOperation() == Operation.APPEND
+                ? commit.hasUneditedSince()
+                : draft.getOperation() != Operation.REPLACE;
+    }
+
+    static void requireNoneAfter(TableView table, long snapshotId) {
+        requireSnapshot(table, snapshotId);
+        if (table.row.getLastEdit() > snapshotId) {
+            throw Failure.CONFLICT.because("the commit conflicts: snapshot %d edited the table after snapshot %d"
+                    .formatted(table.row.getLastEdit(), snapshotId));
+        }
+    }
+
+    /**
+     * Only a query may call it: replicas of different versions could judge a filter differently.
+     *
+     * @param read the files that the writer would have read; empty for all
+     */
+    static EditCheck check(TableView table, long afterSnapshot, Optional<FileChoice> read) {
+        requireSnapshot(table, afterSnapshot);
+        long last = table.row.getLastEdit();
+        boolean wasLostInRebuild = table.snapshotIds().isSkipped(afterSnapshot);
+        return EditCheck.newBuilder()
+                .setThroughSnapshot(Math.max(afterSnapshot, last))
+                .setOverlaps(wasLostInRebuild
+                        || (last > afterSnapshot && (read.isEmpty() || overlap(table, afterSnapshot, read.get()))))
+                .build();
+    }
+
+    private static boolean overlap(TableView table, long afterSnapshot, FileChoice read) {
+        int steps = 0;
+        for (long edit = table.row.getLastEdit();
+                edit > afterSnapshot;
+                edit = History.row(table, edit).getPreviousEdit()) {
+            // The entries that an edit removed last only as long as the snapshot before it.
+            if (edit <= table.head().getFloor()) {
+                return true;
+            }
+            steps++;
+            for (RowKind index : List.of(RowKind.ADDITION, RowKind.REMOVAL)) {
+                byte[] from = table.key(index).addLong(edit).bytes();
+                List<Row> rows = table.take(from, table.key(index).addLong(edit).end(), Math.max(1, MAX_STEPS - steps));
+                steps += rows.size();
+                if (steps >= MAX_STEPS || rows.stream().anyMatch(row -> wants(table, read, row.value()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean wants(TableView table, FileChoice read, byte[] entryKey) {
+        return read.skip(EntryKeys.partitionPrefix(entryKey)) == null && read.wants(Entries.byKey(table, entryKey));
+    }
+
+    private static void requireSnapshot(TableView table, long snapshotId) {
+        if (snapshotId > table.head().getSnapshotId()) {
+            throw Failure.INVALID.because("the table has no snapshot " + snapshotId);
+        }
+    }
+}
