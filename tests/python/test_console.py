@@ -7,6 +7,8 @@ from urllib.parse import quote
 import pytest
 import requests
 from selenium.common.exceptions import JavascriptException
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
 
 from browser import Browser
 from cluster import Cluster
@@ -41,6 +43,24 @@ def console(browser: Browser, tenant: Tenant) -> Browser:
 def run(console: Browser, sql: str) -> None:
     console.type("textarea", sql)
     console.press("Run")
+
+
+def submitted(tenant: Tenant) -> list[str]:
+    return [query["sql"] for query in tenant.call("GET", "queries")["queries"]]
+
+
+def lose_replies(console: Browser, route: str) -> None:
+    """Until the page is reloaded or `window.losing` is cleared, POSTs arrive and their replies do not."""
+    console.script(
+        """const [route] = arguments, real = window.fetch;
+           window.losing = true;
+           window.fetch = async (url, request) => {
+             const reply = await real(url, request);
+             if (window.losing && request.method === "POST" && url.includes(route)) throw new TypeError("lost");
+             return reply;
+           };""",
+        route,
+    )
 
 
 def as_operator(browser: Browser, cluster: Cluster) -> None:
@@ -144,6 +164,108 @@ def test_sql_gives_exact_values_and_errors_and_can_be_cancelled(console: Browser
     console.press("Cancel")
     console.sees("cancelled", "[role=status]")
     assert tenant.call("GET", "queries?open=true")["queries"] == []
+
+
+def test_a_double_click_or_a_held_key_runs_a_statement_once(console: Browser, tenant: Tenant) -> None:
+    def ends_with(changed: str) -> None:
+        console.sees(changed, "[role=status]")
+        console.until(lambda: console.texts(".editor button:enabled"))
+
+    def mouse(count: int) -> None:
+        box = console.script("return document.querySelector('.editor button').getBoundingClientRect().toJSON()")
+        for kind in "mousePressed", "mouseReleased":
+            event = {"type": kind, "x": box["x"] + 5, "y": box["y"] + 5, "button": "left", "clickCount": count}
+            console.driver.execute_cdp_cmd("Input.dispatchMouseEvent", event)
+
+    def control_enter(repeats: bool) -> None:
+        event = {"type": "rawKeyDown", "key": "Enter", "modifiers": 2, "autoRepeat": repeats}
+        console.driver.execute_cdp_cmd("Input.dispatchKeyEvent", event)
+
+    insert = f"INSERT INTO {NAMESPACE}.{tenant.create_table().name} (id) FROM range"
+    console.press("SQL")
+    # The second half of each gesture comes after the statement has ended, as it does on a fast cluster.
+    console.type("textarea", f"{insert}(2)")
+    mouse(1)
+    ends_with("2 rows changed")
+    mouse(2)
+    console.type("textarea", f"{insert}(3)")
+    control_enter(repeats=False)
+    ends_with("3 rows changed")
+    control_enter(repeats=True)
+    run(console, ENDLESS)
+    console.sees("running", "[role=status]")
+    console.press("Run")
+    console.press("Cancel")
+    console.sees("cancelled", "[role=status]")
+    console.type("textarea", f"{insert}(2)")
+    ActionChains(console.driver).double_click(console.driver.find_element(By.CSS_SELECTOR, ".editor button")).perform()
+    ends_with("2 rows changed")
+
+    assert submitted(tenant) == [f"{insert}(2)", ENDLESS, f"{insert}(3)", f"{insert}(2)"]
+
+
+@pytest.mark.parametrize("again", ["Try again", "Run", "reload"])
+def test_a_statement_whose_reply_was_lost_is_not_run_twice(console: Browser, tenant: Tenant, again: str) -> None:
+    insert = f"INSERT INTO {NAMESPACE}.{tenant.create_table().name} (id) VALUES (1)"
+    console.press("SQL")
+    lose_replies(console, "/queries")
+    run(console, insert)
+    console.sees("may or may not", ".outcome [role=alert]")
+    console.script("window.losing = false")
+    if again == "reload":
+        console.driver.refresh()
+    console.press("Run" if again == "reload" else again)
+
+    console.sees("1 row changed", "[role=status]")
+    assert submitted(tenant) == [insert]
+
+
+def test_try_again_goes_when_its_statement_leaves_the_screen(console: Browser) -> None:
+    console.press("SQL")
+    run(console, " ")
+    console.sees("Try again", ".outcome")
+    console.type("textarea", "SELECT 2")
+    assert console.texts(".outcome button") == []
+
+
+def test_rotating_ones_own_credential_shows_the_secret_and_keeps_the_session(console: Browser, tenant: Tenant) -> None:
+    console.press("Credentials")
+    console.press("Rotate")
+    console.type("[name=minutes]", "0")
+    console.press("Rotate it")
+    console.sees("The secret of default", "dialog")
+    console.until(lambda: len(console.texts("dialog")) == 1 and not console.texts(".slot[aria-busy=true]"))
+    client_id, secret = console.script("return [...document.querySelectorAll('[readonly]')].map(e => e.value)")
+    console.press("Done")
+    console.press("Usage")
+    console.sees_row("commits")
+
+    form = {"grant_type": "client_credentials", "client_id": client_id, "client_secret": secret}
+    assert requests.post(f"{tenant.url}/v1/oauth/tokens", data=form, timeout=60).ok
+
+
+def test_a_secret_stays_on_screen_even_if_the_session_ends(console: Browser) -> None:
+    console.press("Credentials")
+    console.press("Rotate")
+    lose_replies(console, "/oauth/tokens")
+    console.type("[name=minutes]", "0")
+    console.press("Rotate it")
+    console.sees("Try again", "main")
+    console.sees("The secret of default", "dialog")
+    console.press("Done")
+    console.sees("Client secret", ".sign-in")
+
+
+def test_stop_says_when_the_write_had_already_landed(browser: Browser, tenant: Tenant) -> None:
+    slow = f"INSERT INTO {NAMESPACE}.{tenant.create_table().name} (id) SELECT 1 WHERE sleep_ms(5000) IS NULL"
+    as_operator(browser, tenant.cluster)
+    browser.sees("Operator", ".who")
+    query = tenant.call("POST", "queries", json={"sql": slow})["query-id"]
+    browser.press("Queries")
+    browser.press("Stop")
+    browser.until(lambda: tenant.call("GET", f"queries/{query}?wait-ms=5000")["state"] == "finished")
+    browser.press("Cancel the query")
+    browser.sees("its write has landed", "dialog [role=alert]")
 
 
 def test_a_credential_made_here_signs_in_until_it_is_revoked(console: Browser, tenant: Tenant) -> None:

@@ -1,9 +1,12 @@
+import { dialogsClosed } from "./dialogs.js";
 import { queryOf } from "./dom.js";
 import { keepSession, session, signOut } from "./session.js";
 
 const ATTEMPTS = 4;
 const TIMEOUT_MS = 40_000;
 const LONGEST_PAUSE_SECONDS = 5;
+// The server looks a key up before it gives one of these, and may give it to that key for good.
+const SETTLING_REFUSALS = [404, 409];
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -15,29 +18,46 @@ export function path(literals, ...values) {
 export const tenantPath = (rest) => path`/v1/${session().tenant}` + rest;
 export const get = (route, query) => call("GET", route, { query });
 
-/** Resends what was refused for now or has an unknown outcome. The request key makes that safe. */
+/**
+ * Resends what was refused for now or has an unknown outcome. The request key makes that safe. A change keeps its key
+ * until an answer settles it, so asking for it again, even after a reload, is a resend too.
+ */
 export async function call(method, route, { query = {}, body, token = session().token } = {}) {
-  const headers = { Authorization: `Bearer ${token}`, ...(method !== "GET" && { "Idempotency-Key": newKey() }) };
-  const request = { method, headers, body: JSON.stringify(body) };
-  let mayHaveApplied = false;
+  const request = { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) };
+  const unsettled = `${method} ${route} ${request.body}`;
+  let mayHaveApplied = sessionStorage.getItem(unsettled) !== null;
+  if (method !== "GET") {
+    request.headers["Idempotency-Key"] = sessionStorage.getItem(unsettled) ?? newKey();
+    sessionStorage.setItem(unsettled, request.headers["Idempotency-Key"]);
+  }
   for (let attempt = 1; ; attempt++) {
     const reply = await send(`${route}?${queryOf(query)}`, request);
     if (reply.status >= 200 && reply.status < 300) {
+      sessionStorage.removeItem(unsettled);
       return parse(reply.text);
     }
-    if (reply.status === 401 && token === session()?.token) {
-      signOut();
+    if (reply.status === 401) {
+      // A dialog may hold a secret that cannot be shown again.
+      dialogsClosed().then(() => token === session()?.token && signOut());
     }
     mayHaveApplied ||= method !== "GET" && reply.status >= 500;
     if ((reply.status !== 429 && reply.status < 500) || attempt === ATTEMPTS) {
+      if (!mayHaveApplied || SETTLING_REFUSALS.includes(reply.status)) {
+        sessionStorage.removeItem(unsettled);
+      }
       throw refusal(reply, mayHaveApplied);
     }
     await pause(1000 * Math.min(reply.retryAfterSeconds ?? 1, LONGEST_PAUSE_SECONDS));
   }
 }
 
-/** Signs in, or exchanges a token for a newer one. */
-export async function newToken(form) {
+/** The part of a session that a client id and secret give. */
+export async function grantFor(clientId, secret) {
+  const granted = await newToken({ grant_type: "client_credentials", client_id: clientId, client_secret: secret });
+  return { ...granted, clientId };
+}
+
+async function newToken(form) {
   const reply = await send("/v1/oauth/tokens", { method: "POST", body: new URLSearchParams(form) });
   if (reply.status !== 200) {
     throw refusal(reply, false);

@@ -1,18 +1,26 @@
-import { call, get, path, tenantPath } from "./api.js";
+import { call, get, grantFor, path, tenantPath } from "./api.js";
 import { ask, tell } from "./dialogs.js";
 import { h } from "./dom.js";
 import { time } from "./format.js";
 import { slot } from "./loading.js";
+import { keepSession, session } from "./session.js";
 import { badge, button, card, code, column, field, grid, heading, numeric } from "./widgets.js";
 
 export function credentialsPage() {
   const list = slot();
   const change = async (method, route, body) => {
     const reply = await call(method, tenantPath(`/credentials${route}`), { body });
-    refresh();
     if (reply) {
       showSecret(reply);
     }
+    // The session's token ends with the secret that it came from.
+    if (reply && reply["client-id"] === session().clientId) {
+      await grantFor(reply["client-id"], reply["client-secret"]).then(
+        (granted) => keepSession({ ...session(), ...granted }),
+        console.warn,
+      );
+    }
+    refresh();
   };
   const create = () => {
     const name = h("input", { name: "credential", required: true, autocomplete: "off" });

@@ -23,6 +23,14 @@ export function tell(title, content) {
   dialog(title, (close) => h("form", content, h("div.actions", button("Done", close, "primary"))));
 }
 
+export async function dialogsClosed() {
+  const open = document.querySelector("dialog[open]");
+  if (open) {
+    await new Promise((resolve) => open.addEventListener("close", resolve));
+    await dialogsClosed();
+  }
+}
+
 function dialog(title, body) {
   const element = h("dialog", { "aria-label": title, onclose: () => element.remove() });
   const close = () => element.close();

@@ -61,6 +61,18 @@ function sidebar(titles, current) {
   );
 }
 
+/** A double click or a held Enter is one press, however quickly the first is answered. */
+function ignoreRepeat(event) {
+  const typesNewline = event.target.matches("textarea") && !event.ctrlKey && !event.metaKey;
+  const isHeld = event.repeat && event.key === "Enter" && !typesNewline;
+  if (isHeld || (event.detail > 1 && event.target.matches("button.primary"))) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
+addEventListener("click", ignoreRepeat, { capture: true });
+addEventListener("keydown", ignoreRepeat, { capture: true });
 addEventListener("hashchange", render);
 // A failed renewal is tried again, and an expired token leads back to the sign-in page.
 setInterval(() => renewTokenIfDue().catch(console.warn), 10_000);

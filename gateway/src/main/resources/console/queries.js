@@ -24,8 +24,12 @@ export function openQueriesPage() {
   const list = slot();
   const cancel = (query) =>
     ask("Cancel this query?", h("code.one-line", query.sql), "Cancel the query", async () => {
-      await call("DELETE", path`/admin/v1/tenants/${query.tenant}/queries/${query["query-id"]}`);
-      refresh();
+      const route = path`/admin/v1/tenants/${query.tenant}/queries/${query["query-id"]}`;
+      const { state, result = {} } = await call("DELETE", route).finally(refresh);
+      if (state !== "cancelled") {
+        const effect = "rows-changed" in result ? ", and its write has landed" : "";
+        throw new Error(`Not stopped: the query had already ${state}${effect}.`);
+      }
     });
   const columns = [
     column("Tenant", ({ tenant }) => link(tenant, "tenants", { tenant })),

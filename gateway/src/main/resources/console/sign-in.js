@@ -1,4 +1,4 @@
-import { call, newToken } from "./api.js";
+import { call, grantFor } from "./api.js";
 import { form } from "./dialogs.js";
 import { h, show } from "./dom.js";
 import { keepSession } from "./session.js";
@@ -37,7 +37,7 @@ export function signInPage(onSignedIn) {
 }
 
 async function asTenant(credential) {
-  const granted = await newToken({ grant_type: "client_credentials", ...credential });
+  const granted = await grantFor(credential.client_id, credential.client_secret);
   const config = await call("GET", "/v1/config", { token: granted.token });
   return { ...granted, tenant: config.overrides.prefix };
 }

@@ -4,7 +4,7 @@ import { LEVEL_SEPARATOR } from "./format.js";
 import { listing, slot } from "./loading.js";
 import { queryColumns } from "./queries.js";
 import { queryView } from "./query.js";
-import { button, card, column, empty, grid, heading } from "./widgets.js";
+import { button, card, column, empty, grid, heading, problem } from "./widgets.js";
 
 const DRAFT = "draft";
 
@@ -15,36 +15,62 @@ export function sqlPage({ namespace, table, query }, signal) {
     placeholder: "SELECT * FROM namespace.table LIMIT 100",
     spellcheck: "false",
     autofocus: true,
-    oninput: () => sessionStorage.setItem(DRAFT, editor.value),
+    oninput: () => {
+      sessionStorage.setItem(DRAFT, editor.value);
+      retry?.remove();
+    },
     onkeydown: (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && runButton.click(),
   });
   editor.value = table ? selectFrom(namespace, table) : (sessionStorage.getItem(DRAFT) ?? "");
   const outcome = slot(async () => empty("Results appear here."));
   const recent = slot();
+  let retry;
+  let running;
 
-  const follow = (id) => {
+  const follow = ({ "query-id": id, sql }) => {
+    const mine = { sql };
+    running = mine;
     if (!signal.aborted) {
       history.replaceState(null, "", address("sql", { query: id }));
     }
-    return queryView(tenantPath(path`/queries/${id}`), listRecent);
+    return queryView(tenantPath(path`/queries/${id}`), () => {
+      running = running === mine ? undefined : running;
+      listRecent();
+    });
   };
   const reopen = async (id) => {
-    editor.value = (await get(tenantPath(path`/queries/${id}`))).sql ?? "";
-    return follow(id);
+    running = undefined;
+    const opened = await get(tenantPath(path`/queries/${id}`));
+    editor.value = opened.sql ?? "";
+    return follow(opened);
   };
   const listRecent = () => {
     const open = column("", (each) => button("Open", () => outcome.load(() => reopen(each["query-id"]))));
     const render = (reply) => grid([...queryColumns, open], reply.queries, "No queries yet.");
     recent.load(async () => listing((page) => get(tenantPath("/queries"), { ...page, pageSize: 10 }), render));
   };
-  const run = async () => {
-    const sql = editor.value.slice(editor.selectionStart, editor.selectionEnd) || editor.value;
+  const submit = async (sql) => {
+    const onScreen = editor.value;
+    try {
+      return follow({ ...(await call("POST", tenantPath("/queries"), { body: { sql } })), sql });
+    } catch (error) {
+      retry = button("Try again", () => run(sql));
+      return h("div.failed", problem(error), editor.value === onScreen && retry);
+    }
+  };
+  const run = async (sql) => {
+    // Pressing again while the statement is being sent, or still runs, asks for nothing new.
+    if (runButton.disabled || sql === running?.sql) {
+      return;
+    }
+    running = undefined;
     sessionStorage.setItem(DRAFT, editor.value);
     runButton.disabled = true;
-    await outcome.load(async () => follow((await call("POST", tenantPath("/queries"), { body: { sql } }))["query-id"]));
+    await outcome.load(() => submit(sql));
     runButton.disabled = false;
   };
-  const runButton = button("Run", run, "primary");
+  const chosenText = () => editor.value.slice(editor.selectionStart, editor.selectionEnd) || editor.value;
+  const runButton = button("Run", () => run(chosenText()), "primary");
 
   if (query) {
     outcome.load(() => reopen(query));
