@@ -465,6 +465,28 @@ paths:
           headers: {Tallyhouse-Leader: {$ref: '#/components/headers/Tallyhouse-Leader'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Head'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/properties:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [tables]
+      summary: Read a table's properties, without taking a hold
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+      responses:
+        '200':
+          description: The properties
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [properties]
+                additionalProperties: false
+                properties:
+                  properties: {type: object, additionalProperties: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/statistics:
     parameters:
       - $ref: '#/components/parameters/prefix'
@@ -530,6 +552,31 @@ paths:
         '200':
           description: Delete files come first. Every page is of the same snapshot
           content: {application/json: {schema: {$ref: '#/components/schemas/Files'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/edits:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [history]
+      summary: Ask whether the edits after a snapshot may have touched the rows that match a filter
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+        - {name: after, in: query, required: true, schema: {type: integer}, description: The snapshot that was read}
+        - $ref: '#/components/parameters/filter'
+      responses:
+        '200':
+          description: If they do not overlap, commit with this snapshot-id as unedited-since
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [overlaps, snapshot-id]
+                additionalProperties: false
+                properties:
+                  overlaps: {type: boolean}
+                  snapshot-id: {type: integer, description: 'The last edit, or the given snapshot if none followed it'}
         default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/restore:
     parameters:
@@ -972,7 +1019,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     put:
       tags: [admin]
-      summary: Set the default retention of a tenant's tables
+      summary: Change the default retention of a tenant's tables. A limit that is left out stays as it is
       security: [{operator: []}]
       requestBody:
         content:
@@ -1653,6 +1700,7 @@ components:
         remove-files: {type: array, items: {type: string}}
         base-snapshot-id: {type: integer}
         read-snapshot-id: {type: integer}
+        unedited-since: {type: integer, description: It lands only if nothing but blind appends and replaces followed this snapshot}
         schema-id: {type: integer, description: 'If given, it must be the current one'}
         summary: {type: object, additionalProperties: {type: string}}
     Committed:
@@ -1900,7 +1948,7 @@ components:
         next-page-token: {type: string}
     Retention:
       type: object
-      description: Zero or absent means the default. A table's own properties win.
+      description: Zero means the default. A table's own properties win.
       additionalProperties: false
       properties:
         max-snapshot-age-ms: {type: integer}

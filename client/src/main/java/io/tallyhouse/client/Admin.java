@@ -27,7 +27,7 @@ public final class Admin {
 
     public record TenantStatus(String name, String state) {}
 
-    /** For a tenant's tables that do not set their own. Null leaves a value to the defaults. */
+    /** For a tenant's tables that do not set their own. Zero means the default. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Retention(
             @Nullable Long maxSnapshotAgeMs,
@@ -83,8 +83,13 @@ public final class Admin {
         return AuditEntry.read(rest, ADMIN.to("audit-log"), after);
     }
 
-    public void setRetention(String tenant, Retention retention) {
-        rest.send("PUT", TENANTS.to(tenant, "retention"), retention, Resend.NEVER);
+    public Retention retention(String tenant) {
+        return Json.as(Retention.class, rest.get(TENANTS.to(tenant, "retention")));
+    }
+
+    /** A limit that is null stays as it is. Returns all three. */
+    public Retention setRetention(String tenant, Retention changes) {
+        return Json.as(Retention.class, rest.send("PUT", TENANTS.to(tenant, "retention"), changes, Resend.NEVER));
     }
 
     /** The limits in force, by name, and those of them that an operator has set. */

@@ -37,6 +37,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.util.JsonUtil;
 
 /** One table under one name. Once it is renamed or dropped, calls fail, even if another table takes the name. */
 public final class Table {
@@ -90,6 +91,11 @@ public final class Table {
         Head head = Head.parse(rest.get(route.to("head")));
         adopt(Layout.of(head));
         return head;
+    }
+
+    /** Unlike {@link #load}, this holds no snapshot. */
+    public Map<String, String> properties() {
+        return JsonUtil.getStringMap("properties", rest.get(route.to("properties")));
     }
 
     /** The retained snapshots, oldest first. */

@@ -95,6 +95,8 @@ class TenantRoutesTest extends GatewayTestBase {
     @Test
     void aTenantsRetentionAppliesToItsTables() {
         operator.send("PUT", ACME + "/retention", "{'max-snapshots-to-keep':2}").ok();
+        operator.send("PUT", ACME + "/retention", "{'min-snapshots-to-keep':1}").ok();
+        operator.send("PUT", ACME + "/retention", "{}").ok();
         List.of("a", "b", "c", "d").forEach(table::append);
         gateway.advance(Duration.ofMinutes(10));
 

@@ -56,8 +56,8 @@ final class AccountRows {
 
     static HomeReply setRetention(HomeCommand command, LogPosition position, WritableRows rows) {
         int tenant = command.getTenant();
-        Retention retention = command.getSetRetention();
         Account account = requireLive(tenant, rows);
+        Retention retention = changed(account.getRetention(), command.getSetRetention());
         String detail = "max-age-ms %s, min %s, max %s"
                 .formatted(retention.getMaxAgeMs(), retention.getMinSnapshots(), retention.getMaxSnapshots());
         AuditRows.add(command, AuditRows.admin("set-retention", "").setDetail(detail), position, rows);
@@ -70,6 +70,19 @@ final class AccountRows {
                                 .setRetentionVersion(HomeRows.idFloor(rows).next(account.getRetentionVersion())),
                         rows)
                 .build();
+    }
+
+    private static Retention changed(Retention old, Retention change) {
+        Retention next = Retention.newBuilder()
+                .setMaxAgeMs(change.getMaxAgeMs() < 0 ? old.getMaxAgeMs() : change.getMaxAgeMs())
+                .setMinSnapshots(change.getMinSnapshots() < 0 ? old.getMinSnapshots() : change.getMinSnapshots())
+                .setMaxSnapshots(change.getMaxSnapshots() < 0 ? old.getMaxSnapshots() : change.getMaxSnapshots())
+                .build();
+        if (next.getMaxSnapshots() > 0 && next.getMinSnapshots() > next.getMaxSnapshots()) {
+            throw Failure.INVALID.because("min-snapshots-to-keep is above max-snapshots-to-keep: %s and %s"
+                    .formatted(next.getMinSnapshots(), next.getMaxSnapshots()));
+        }
+        return next;
     }
 
     /** Issues a table id. The account records the shard first, so retention and deletion are sure to reach it. */

@@ -133,7 +133,7 @@ public final class Tenants {
         return chores.account(tenant.getHomeShard(), tenant.getTenant()).getRetention();
     }
 
-    /** Sets the default for all of the tenant's tables. */
+    /** Sets the default for all of the tenant's tables. A negative value leaves that limit as it is. */
     public void setRetention(String name, Retention retention) {
         Registration tenant = RegistryRows.notDeleting(registration(name));
         shards.propose(

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.NodeView;
+import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
@@ -20,16 +21,19 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.catalog.Totals;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type;
 
-/** A table as it is now: its head and its statistics. */
+/** A table as it is now: its head, its properties and its statistics. */
 public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
         routes.tenant(GET, Routes.TABLE + "/head", request -> backend.onTable(request, this::head));
+        routes.tenant(GET, Routes.TABLE + "/properties", request -> backend.onTable(request, this::properties));
         routes.tenant(GET, Routes.TABLE + "/statistics", request -> backend.onTable(request, this::statistics));
     }
 
@@ -62,6 +66,12 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
             }
             json.writeEndArray();
         }
+    }
+
+    private Response properties(TableRef table) {
+        Map<String, String> properties =
+                tables().describe(table).getDefinition().getPropertiesMap();
+        return Response.json(Json.object().set("properties", Json.tree(new TreeMap<>(properties))));
     }
 
     private Response statistics(TableRef table) {

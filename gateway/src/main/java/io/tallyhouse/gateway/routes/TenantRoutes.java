@@ -14,7 +14,6 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Retention;
 import java.util.Set;
@@ -27,6 +26,8 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     private static final String MAX_AGE = "max-snapshot-age-ms";
     private static final String MIN_SNAPSHOTS = "min-snapshots-to-keep";
     private static final String MAX_SNAPSHOTS = "max-snapshots-to-keep";
+    private static final Set<String> LIMITS = Set.of(MAX_AGE, MIN_SNAPSHOTS, MAX_SNAPSHOTS);
+    private static final long UNCHANGED = -1;
 
     @Override
     public void addTo(Routes routes) {
@@ -73,17 +74,18 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     }
 
     private Response setRetention(Request request) {
-        Fields body = new Fields(request.json()).allowing(Set.of(MAX_AGE, MIN_SNAPSHOTS, MAX_SNAPSHOTS));
-        Retention retention = Retention.newBuilder()
-                .setMaxAgeMs(body.optionalCount(MAX_AGE).orElse(0))
-                .setMinSnapshots(body.optionalCount(MIN_SNAPSHOTS).orElse(0))
-                .setMaxSnapshots(body.optionalCount(MAX_SNAPSHOTS).orElse(0))
-                .build();
-        if (retention.getMaxSnapshots() > 0 && retention.getMinSnapshots() > retention.getMaxSnapshots()) {
-            throw Failure.INVALID.because(MIN_SNAPSHOTS + " is above " + MAX_SNAPSHOTS);
+        Fields body = new Fields(request.json()).allowing(LIMITS);
+        String name = request.path("tenant");
+        if (LIMITS.stream().anyMatch(body::has)) {
+            tenants.setRetention(
+                    name,
+                    Retention.newBuilder()
+                            .setMaxAgeMs(body.optionalCount(MAX_AGE).orElse(UNCHANGED))
+                            .setMinSnapshots(body.optionalCount(MIN_SNAPSHOTS).orElse(UNCHANGED))
+                            .setMaxSnapshots(body.optionalCount(MAX_SNAPSHOTS).orElse(UNCHANGED))
+                            .build());
         }
-        tenants.setRetention(request.path("tenant"), retention);
-        return described(retention);
+        return described(tenants.retention(name));
     }
 
     private static Response described(Retention retention) {

@@ -73,7 +73,7 @@ public final class TableCommand extends ClientCommand {
 
     @Command(description = "Show a table's properties.")
     void properties(@Parameters(paramLabel = TABLE) String name) throws IOException, InterruptedException {
-        options.onTable(name, table -> print(table.load().properties()));
+        options.onTable(name, table -> print(table.properties()));
     }
 
     @Command(description = "List the retained snapshots, oldest first.")

@@ -1,8 +1,10 @@
 package io.tallyhouse.node.client;
 
+import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -21,10 +23,19 @@ public final class TagCommand extends ClientCommand {
     void create(
             @Parameters(paramLabel = TABLE) String name,
             @Parameters(paramLabel = "TAG") String tag,
-            @Mixin SnapshotOptions snapshot)
+            @Mixin SnapshotOptions snapshot,
+            @Option(
+                            names = "--replace",
+                            description = "Move the tag if it exists, so that its old snapshot can expire.")
+                    boolean replace)
             throws IOException, InterruptedException {
         options.onTable(name, table -> {
             long snapshotId = snapshot.id(table);
+            long tagged = table.tags().list().getOrDefault(tag, snapshotId);
+            if (tagged != snapshotId && !replace) {
+                throw Failure.ALREADY_EXISTS.because(
+                        "the tag %s keeps snapshot %d; --replace moves it".formatted(tag, tagged));
+            }
             table.tags().create(tag, snapshotId);
             printSnapshotId(snapshotId);
         });

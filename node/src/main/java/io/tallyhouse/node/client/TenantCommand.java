@@ -46,15 +46,18 @@ public final class TenantCommand extends ClientCommand {
 
     @Command(
             description =
-                    "Set how long a tenant's tables keep snapshots. A limit that is left out goes back to its default.")
+                    "Show a tenant's retention, after changing any limits that are given. Zero means the default.")
     void retention(
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--max-age-ms", paramLabel = "MS") @Nullable Long maxAgeMs,
             @Option(names = "--min-snapshots", paramLabel = "N") @Nullable Long minSnapshots,
             @Option(names = "--max-snapshots", paramLabel = "N") @Nullable Long maxSnapshots)
             throws IOException, InterruptedException {
-        connection.asAdmin(
-                admin -> admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots)));
+        boolean onlyLooks = maxAgeMs == null && minSnapshots == null && maxSnapshots == null;
+        connection.asAdmin(admin -> print(
+                onlyLooks
+                        ? admin.retention(name)
+                        : admin.setRetention(name, new Admin.Retention(maxAgeMs, minSnapshots, maxSnapshots))));
     }
 
     @Command(description = "Show a tenant's limits, after changing any that are given. Zero means the default.")

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,58 @@ class CommandLineIT {
 
         assertThat(run("table head web.views").json().required("snapshot-id").asInt())
                 .isZero();
+    }
+
+    @Test
+    void retentionChangesOnlyByTheOptionsThatAreGiven() {
+        String retention = "tenant retention " + tenant;
+        String shown = "{\"max-snapshot-age-ms\":%d,\"min-snapshots-to-keep\":%d,\"max-snapshots-to-keep\":%d}";
+        admin(retention + " --max-age-ms 9000000000 --max-snapshots 5000").lines();
+
+        assertThat(admin(retention).lines()).containsExactly(shown.formatted(9_000_000_000L, 0, 5000));
+        assertThat(admin(retention + " --min-snapshots 7").lines())
+                .containsExactly(shown.formatted(9_000_000_000L, 7, 5000));
+        admin(retention + " --max-snapshots 6").failsWith(1, "is above max-snapshots-to-keep");
+        admin(retention + " --max-snapshots -1").failsWith(1, "zero or above");
+        assertThat(admin(retention + " --max-age-ms 0").lines()).containsExactly(shown.formatted(0, 7, 5000));
+    }
+
+    @Test
+    void lookingChangesNothing() throws IOException {
+        run("table alter web.views --property owner=web").lines();
+        run("append web.views", file(HOME)).lines();
+        run("tag create web.views good").lines();
+        admin("tenant retention " + tenant + " --max-snapshots 5000").lines();
+        admin("tenant limits " + tenant + " commits=77").lines();
+        Supplier<List<?>> state = () -> List.of(
+                CLUSTER.admin().retention(tenant),
+                CLUSTER.admin().limits(tenant),
+                CLUSTER.admin().pins(tenant).toList(),
+                run("table head web.views").lines(),
+                run("audit-log admin").lines());
+        List<?> before = state.get();
+
+        Stream.of("tenant retention", "tenant limits", "tenant usage", "activity pins", "activity queries")
+                .forEach(command -> admin(command + " " + tenant).lines());
+        Stream.of("table properties", "table snapshots", "table files", "table statistics", "tag list", "read")
+                .forEach(command -> run(command + " web.views").lines());
+
+        assertThat(state.get()).isEqualTo(before);
+        assertThat(run("table properties web.views").json().required("owner").asText())
+                .isEqualTo("web");
+    }
+
+    @Test
+    void aTagMovesOnlyWhenAskedTo() throws IOException {
+        run("append web.views", file(HOME)).lines();
+        run("tag create web.views good").lines();
+        run("append web.views", file(DOCS)).lines();
+
+        run("tag create web.views good").failsWith(1, "keeps snapshot 1");
+        run("tag create web.views good --snapshot 1").lines();
+        assertThat(run("tag list web.views").lines()).containsExactly("{\"good\":1}");
+        run("tag create web.views good --replace").lines();
+        assertThat(run("tag list web.views").lines()).containsExactly("{\"good\":2}");
     }
 
     @Test
