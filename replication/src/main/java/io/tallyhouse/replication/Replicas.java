@@ -1,5 +1,7 @@
 package io.tallyhouse.replication;
 
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.Stoppage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +12,7 @@ public interface Replicas {
     /**
      * A group as its leader sees it.
      *
+     * @param learners those that are out among them
      * @param healthy no member is still a learner, and every voter answers and has all that was committed
      * @param lagEntries by follower, how many committed entries it is not known to have
      */
@@ -46,7 +49,19 @@ public interface Replicas {
 
     /**
      * Lets this node's replica vote without hearing from the voters that are gone. It is an operator's word that this
-     * disk is no old copy; if it is, acknowledged commands can be lost.
+     * disk is no old copy; if it is, acknowledged commands can be lost. A disk that is known to be old is refused.
      */
     CompletableFuture<Void> vouch(int group);
+
+    /** The groups that this node's replicas have found stopped for some seconds. It does not block. */
+    List<Stoppage> stoppages();
+
+    /** What {@link #rebuild} would do now; empty if the group is not stopped. It fails unless most of its nodes answer. */
+    CompletableFuture<Optional<RebuildPlan>> planRebuild(int group);
+
+    /**
+     * Starts a stopped group again from the best copy that answers, and gives up every command that this copy lacks.
+     * The group serves once a second node has copied the rows.
+     */
+    CompletableFuture<Optional<RebuildPlan>> rebuild(int group);
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** One node's replicas, and its way to every group's leader. */
 public final class ReplicationService implements AutoCloseable {
     private static final Duration RESIGN_WITHIN = Duration.ofSeconds(2);
+    private static final Duration READMIT_WITHIN = Duration.ofSeconds(5);
 
     private final Platform platform;
     private final LocalReplicas local;
@@ -86,6 +87,9 @@ public final class ReplicationService implements AutoCloseable {
             return;
         }
         control.close();
+        local.awaitReadmissions()
+                .completeOnTimeout(null, READMIT_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         local.resign()
                 .completeOnTimeout(null, RESIGN_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
                 .join();

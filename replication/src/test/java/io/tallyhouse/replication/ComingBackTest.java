@@ -56,42 +56,6 @@ class ComingBackTest {
         assertThat(cluster.countOn("b")).isEqualTo(60);
     }
 
-    /** C is down; A and B commit; A's disk is emptied and B reboots, so only B has the commands and cannot prove it. */
-    @Test
-    void anEmptyDiskAndARebootedOneRecoverTogether() throws IOException {
-        cluster = TestCluster.ofThree(directory, Map.of());
-        cluster.node("c").crash();
-        cluster.fill("a", 20);
-        cluster.node("a").crash();
-        cluster.node("a").wipe();
-        cluster.node("b").losePower();
-        cluster.start("a", "b", "c");
-
-        cluster.awaitHealthy();
-        assertThat(cluster.countOn("a")).isEqualTo(20);
-    }
-
-    /** The same, but B's mark shows that it has lost the commands too. */
-    @Test
-    void anEmptyDiskAndOneThatIsKnownToBeOldWaitForAnOperator() throws IOException {
-        cluster = TestCluster.ofThree(directory, Map.of());
-        TestNode b = cluster.node("b");
-        cluster.node("c").crash();
-        b.pause();
-        Path oldDisk = b.copyOfDisk();
-        b.resume();
-        cluster.fill("a", 20);
-        cluster.node("a").crash();
-        cluster.node("a").wipe();
-        b.crash();
-        b.restoreDisk(oldDisk);
-        cluster.start("a", "b", "c");
-
-        assertNoLeader("c");
-        Futures.await(b.replicas().vouch(TestCluster.GROUP));
-        cluster.awaitHealthy();
-    }
-
     /** B must not back C's shorter log, nor its own. */
     @Test
     void aRecoveredReplicaBacksNoLogBelowWhatItHeard() throws IOException {

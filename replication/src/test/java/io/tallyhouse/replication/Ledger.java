@@ -4,10 +4,12 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /** A state machine whose commands each add one numbered row, so that a lost or repeated command shows. */
 final class Ledger implements StateMachine {
     static final String POISON = "poison";
+    static final long JUMP = 1_000;
     private static final byte[] COUNT = {'c'};
 
     /** A command's place among all commands, and its position. */
@@ -27,6 +29,11 @@ final class Ledger implements StateMachine {
             throw new IllegalStateException("poisoned");
         }
         return receipt(number, position);
+    }
+
+    @Override
+    public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+        rows.put(COUNT, Longs.toByteArray(count(rows) + JUMP));
     }
 
     /** An empty query gets the last receipt, and a number gets that command. */

@@ -3,6 +3,7 @@ package io.tallyhouse.simulation;
 import io.tallyhouse.simulation.clients.Workload;
 import io.tallyhouse.simulation.cluster.Cluster;
 import io.tallyhouse.simulation.cluster.Nemesis;
+import io.tallyhouse.simulation.cluster.PairStrike;
 import io.tallyhouse.simulation.world.Outcome;
 import io.tallyhouse.simulation.world.World;
 import java.time.Duration;
@@ -37,16 +38,30 @@ public final class Simulation {
     }
 
     private void scenario() {
+        if (cluster.replicas() == 3 && world.chance().oneIn(4)) {
+            awaited = "a struck pair to be judged and mended";
+            limitTheWait();
+            new PairStrike(world, cluster).run();
+        } else {
+            strikeAtRandom();
+        }
+    }
+
+    private void strikeAtRandom() {
         Workload workload = new Workload(world, cluster);
         workload.start();
         new Nemesis(world, cluster).strikeFor(FAULTS);
-        world.after(RECOVERY.minusSeconds(3).toNanos(), cluster::noteStandings);
-        world.after(RECOVERY.toNanos(), () -> world.violated("the run still waits for " + awaited));
+        limitTheWait();
         awaited = "every shard to be healthy";
         cluster.awaitHealthy();
         awaited = "the clients' last answers";
         workload.stop();
         awaited = "a last commit, and for garbage to go";
         workload.checkEnd();
+    }
+
+    private void limitTheWait() {
+        world.after(RECOVERY.minusSeconds(3).toNanos(), cluster::noteStandings);
+        world.after(RECOVERY.toNanos(), () -> world.violated("the run still waits for " + awaited));
     }
 }

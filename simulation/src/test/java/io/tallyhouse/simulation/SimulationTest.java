@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     @Test
     void noSeedBreaksAPromise() {
-        Seeds seeds = new Seeds(1, 300, Math.min(8, Runtime.getRuntime().availableProcessors()));
+        Seeds seeds = new Seeds(1, 400, Math.min(8, Runtime.getRuntime().availableProcessors()));
 
         assertThat(seeds.violations())
                 .as("replay one with scripts/simulate SEED")
@@ -28,6 +28,9 @@ class SimulationTest {
                         "LOST_DISK_BESIDE_LAGGARD"))
                 .allSatisfy(
                         event -> assertThat(seeds.counts().get(event)).as(event).isGreaterThan(50));
+        assertThat(List.of("pairs that served", "pairs that were rebuilt"))
+                .allSatisfy(
+                        event -> assertThat(seeds.counts().get(event)).as(event).isGreaterThan(10));
     }
 
     /** Classes that are loaded anew have other identity hashes, as they would in another process. */

@@ -53,6 +53,13 @@ public final class GroupLog {
                 .toList());
     }
 
+    /** Appends an entry that counts as committed and replaces the state, both or neither. */
+    public synchronized void impose(Entry entry, ReplicaState state) {
+        statePosition = write(List.of(
+                record().setEntry(entry).setCommitIndex(entry.getIndex()).build(),
+                record().setState(state).build()));
+    }
+
     public synchronized void clear() {
         statePosition = write(record().setCleared(true));
     }

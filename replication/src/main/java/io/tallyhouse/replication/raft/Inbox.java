@@ -41,6 +41,11 @@ final class Inbox {
         if (envelope.hasAppendedThrough() || envelope.hasMismatch()) {
             followers.answered(sender);
         }
+        // MicroRaft knows no demotion, and would count the votes of members that are out, its own among them.
+        if ((envelope.hasPreVoteGranted() || envelope.hasVoteGranted())
+                && !(node.state().isVotingMember(sender) && node.state().isVotingMember(node.getLocalEndpoint()))) {
+            return;
+        }
         RaftMessage message = decode(sender, envelope);
         if (message != null) {
             node.handle(message);

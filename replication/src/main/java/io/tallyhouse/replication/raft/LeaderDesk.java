@@ -35,6 +35,7 @@ final class LeaderDesk {
     private final Proposals proposals;
     private final Queries queries;
     private final Handover handover;
+    private final Absences absences;
     private final AtomicBoolean woken = new AtomicBoolean();
     private final CompletableFuture<Reply> closed = new CompletableFuture<>();
     private int ledTerm;
@@ -56,6 +57,7 @@ final class LeaderDesk {
         this.proposals = new Proposals(context, node, rows, applying, clock, this::wake);
         this.queries = new Queries(context, node, rows, applying, clock, halt);
         this.handover = new Handover(context, node, followers);
+        this.absences = new Absences(context, node.state(), followers);
     }
 
     boolean leads() {
@@ -94,6 +96,11 @@ final class LeaderDesk {
                 var _ = handover.begin(member.getNode());
             });
         }
+        absences.tick();
+        if (leads() && absences.leavesNoMajority()) {
+            node.toFollower(node.state().term());
+        }
+        absences.toPutOut().ifPresent(this::putOut);
         work();
     }
 
@@ -143,6 +150,19 @@ final class LeaderDesk {
                 : Replies.NOT_LEADER;
     }
 
+    private void putOut(Member absent) {
+        var _ = change(MemberChange.newBuilder()
+                        .setKind(MemberChange.Kind.PUT_OUT)
+                        .setMember(absent)
+                        .setMembers(Models.members(node.getCommittedMembers()))
+                        .build())
+                .thenAccept(reply -> {
+                    if (reply.hasResult()) {
+                        LOG.info("Group {} goes on without {}, until it has caught up", context.group(), absent.getNode());
+                    }
+                });
+    }
+
     private CompletableFuture<Reply> change(MemberChange change) {
         Reply failed = Replies.failure(
                 Failure.UNKNOWN, "the membership change of group " + context.group() + " was not confirmed");
@@ -163,11 +183,13 @@ final class LeaderDesk {
                         .toList())
                 .addAllLearners(change.getMembers().getLearnersList().stream()
                         .filter(stays)
-                        .toList());
-        if (change.getKind() == MemberChange.Kind.ADD_LEARNER) {
-            result.addLearners(change.getMember());
-        } else if (change.getKind() == MemberChange.Kind.PROMOTE) {
-            result.addVoters(change.getMember());
+                        .toList())
+                .addAllOut(change.getMembers().getOutList().stream().filter(stays).toList());
+        switch (change.getKind()) {
+            case ADD_LEARNER -> result.addLearners(change.getMember());
+            case PUT_OUT -> result.addLearners(change.getMember()).addOut(change.getMember());
+            case PROMOTE -> result.addVoters(change.getMember());
+            case REMOVE, UNRECOGNIZED -> {}
         }
         return change.toBuilder().setMembers(result).build();
     }

@@ -33,7 +33,8 @@ final class Models {
      */
     static final RaftEndpoint NOBODY = endpoint(Member.getDefaultInstance());
 
-    private record Endpoint(Member member) implements RaftEndpoint {
+    /** Whether the member is out rides along through MicroRaft's memberships, and is no part of its identity. */
+    private record Endpoint(Member member, boolean out) implements RaftEndpoint {
         @Override
         public Object getId() {
             return this;
@@ -59,7 +60,7 @@ final class Models {
     private Models() {}
 
     static RaftEndpoint endpoint(Member member) {
-        return new Endpoint(member);
+        return new Endpoint(member, false);
     }
 
     static Member member(RaftEndpoint endpoint) {
@@ -79,7 +80,8 @@ final class Models {
                 .setLogIndex(members.getIndex())
                 .setMembers(Stream.concat(
                                 voters.stream(),
-                                members.getLearnersList().stream().map(Models::endpoint))
+                                members.getLearnersList().stream()
+                                        .<RaftEndpoint>map(learner -> new Endpoint(learner, members.getOutList().contains(learner))))
                         .toList())
                 .setVotingMembers(voters)
                 .build();
@@ -131,7 +133,7 @@ final class Models {
 
     private static MembershipChangeMode mode(MemberChange.Kind kind) {
         return switch (kind) {
-            case ADD_LEARNER -> MembershipChangeMode.ADD_LEARNER;
+            case ADD_LEARNER, PUT_OUT -> MembershipChangeMode.ADD_LEARNER;
             case PROMOTE -> MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
             case REMOVE -> MembershipChangeMode.REMOVE_MEMBER;
             case UNRECOGNIZED -> throw Failure.UNSUPPORTED.because("unknown kind of membership change");
@@ -153,6 +155,9 @@ final class Models {
         for (RaftEndpoint endpoint : all) {
             if (!voters.contains(endpoint)) {
                 members.addLearners(member(endpoint));
+                if (((Endpoint) endpoint).out()) {
+                    members.addOut(member(endpoint));
+                }
             } else if (!endpoint.equals(NOBODY)) {
                 members.addVoters(member(endpoint));
             }

@@ -2,6 +2,7 @@ package io.tallyhouse.replication.raft;
 
 import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
@@ -34,13 +35,15 @@ final class Outbox implements io.microraft.transport.Transport {
     private static final long QUIET_NANOS = Duration.ofMillis(50).toNanos();
 
     private final GroupContext context;
+    private final long generation;
     private final Supplier<RaftNodeImpl> node;
     private final BooleanSupplier mayCampaign;
     private final CatchUp catchUp;
     private final Map<RaftEndpoint, Long> lastAppendNanos = new HashMap<>();
 
-    Outbox(GroupContext context, Supplier<RaftNodeImpl> node, CatchUp catchUp, BooleanSupplier mayCampaign) {
+    Outbox(GroupContext context, long generation, Supplier<RaftNodeImpl> node, CatchUp catchUp, BooleanSupplier mayCampaign) {
         this.context = context;
+        this.generation = generation;
         this.node = node;
         this.mayCampaign = mayCampaign;
         this.catchUp = catchUp;
@@ -54,12 +57,13 @@ final class Outbox implements io.microraft.transport.Transport {
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-        if (target.equals(Models.NOBODY)) {
+        if (target.equals(Models.NOBODY) || isBeingPutOut(target)) {
             return;
         }
         String peer = Models.member(target).getNode();
         Envelope.Builder envelope = Envelope.newBuilder()
                 .setGroup(context.group())
+                .setGeneration(generation)
                 .setFromIncarnation(Models.member(message.getSender()).getIncarnation())
                 .setToIncarnation(Models.member(target).getIncarnation())
                 .setTerm(message.getTerm())
@@ -85,6 +89,14 @@ final class Outbox implements io.microraft.transport.Transport {
                 context.log().afterSync(() -> context.transport().send(peer, Service.RAFT, bytes));
             }
         }
+    }
+
+    /** With that change in its log it could not stand, though it may be the only one left with some commits. */
+    private boolean isBeingPutOut(RaftEndpoint target) {
+        RaftState state = node.get().state();
+        return state.role() == RaftRole.LEADER
+                && !state.isVotingMember(target)
+                && state.committedGroupMembers().isVotingMember(target);
     }
 
     /** A leader's entries travel while it syncs them. */

@@ -28,6 +28,9 @@ final class Proposals {
     /** An idle group records the time this often, which bounds what a failover adds to a lease. */
     private static final long IDLE_ENTRY_MS = 10_000;
 
+    /** A follower's log records a commit two entries later, and recovery must know that a change was committed. */
+    private static final int ENTRIES_AFTER_CHANGE = 2;
+
     private record Sent(List<RequestQueue.Request> requests, long atNanos) {
         boolean isAnswered() {
             return requests.isEmpty() || requests.getLast().reply().isDone();
@@ -97,7 +100,10 @@ final class Proposals {
             return;
         }
         LogPosition now = clock.now();
-        if (queue.isEmpty() && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
+        long sinceChange = state.commitIndex() - state.committedGroupMembers().getLogIndex();
+        if (queue.isEmpty()
+                && sinceChange >= ENTRIES_AFTER_CHANGE
+                && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
         List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Outbox.APPEND_BYTES);

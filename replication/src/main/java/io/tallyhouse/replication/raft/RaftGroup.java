@@ -3,7 +3,6 @@ package io.tallyhouse.replication.raft;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
@@ -69,7 +68,7 @@ public final class RaftGroup {
                 .setRandom(new Random(context.platform().randomLong()))
                 .setStore(new LogStore(context, this::node))
                 .setTransport(
-                        new Outbox(context, this::node, new CatchUp(context, this::node, followers), this::mayCampaign))
+                        new Outbox(context, rows.applied().getGeneration(), this::node, new CatchUp(context, this::node, followers), this::mayCampaign))
                 .setStateMachine(applier)
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
@@ -154,7 +153,7 @@ public final class RaftGroup {
         if (node.getStatus() == RaftNodeStatus.TERMINATED) {
             halt(
                     applier.passedOwnRemoval()
-                            ? new RemovedException(context.self(), Models.members(node.getCommittedMembers()))
+                            ? new RemovedException()
                             : new IllegalStateException("MicroRaft stopped on an error"));
             return;
         }
@@ -195,7 +194,7 @@ public final class RaftGroup {
                 && !stopped
                 && !applying.isStalled()
                 && !context.log().isFailing()
-                && node.state().role() != RaftRole.LEARNER
+                && node.state().isVotingMember(node.getLocalEndpoint())
                 && inbox.reachesFloor(last());
     }
 

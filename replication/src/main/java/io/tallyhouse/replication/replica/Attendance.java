@@ -1,39 +1,50 @@
 package io.tallyhouse.replication.replica;
 
 import io.tallyhouse.replication.raft.LogPoints;
+import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.Standing;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How the voters of one membership answered a round of probes.
+ * How the voters of one membership answered a round of probes, by node. Those in no list are witnesses.
  *
- * @param lost voters whose node answered as another incarnation, so that all they knew is gone
- * @param doubtful voters that may have forgotten something, and have not made up for it yet
- * @param knownOld those of the doubtful whose disks are proved to be old copies
+ * @param lost its node answered as another incarnation, so all that it knew is gone
+ * @param knownOld its disk is proved to be an old copy, and it has not made up for that yet
+ * @param doubtful it may have forgotten something, and has not made up for that yet
  */
-public record Attendance(int voters, int silent, int lost, int doubtful, int knownOld) {
+public record Attendance(
+        int voters, List<String> silent, List<String> lost, List<String> knownOld, List<String> doubtful) {
     public static Attendance of(List<Member> voters, List<Standing> answers) {
-        int silent = 0;
-        int lost = 0;
-        int doubtful = 0;
-        int knownOld = 0;
+        return of(voters, answers, LogPoint.getDefaultInstance());
+    }
+
+    /** @param bestLog one that the caller will go on from; it holds all that a voter with no higher floor forgot */
+    static Attendance of(List<Member> voters, List<Standing> answers, LogPoint bestLog) {
+        List<String> silent = new ArrayList<>();
+        List<String> lost = new ArrayList<>();
+        List<String> knownOld = new ArrayList<>();
+        List<String> doubtful = new ArrayList<>();
         for (Member voter : voters) {
             Standing answer = answers.stream()
                     .filter(standing -> standing.getSelf().getNode().equals(voter.getNode()))
                     .findAny()
                     .orElse(null);
-            // One that left the group lost no disk, so it must not use up the allowance for those that did.
-            if (answer == null || answer.getDepartedList().contains(voter.getIncarnation())) {
-                silent++;
+            if (answer == null) {
+                silent.add(voter.getNode());
             } else if (!answer.getSelf().equals(voter)) {
-                lost++;
-            } else if (answer.getRecovering() || isBelowFloor(answer)) {
-                doubtful++;
-                knownOld += answer.getKnownOld() ? 1 : 0;
+                lost.add(voter.getNode());
+            } else if (answer.getRecovering()
+                    || (isBelowFloor(answer) && LogPoints.ORDER.compare(bestLog, answer.getFloor()) < 0)) {
+                (answer.getKnownOld() ? knownOld : doubtful).add(voter.getNode());
             }
         }
-        return new Attendance(voters.size(), silent, lost, doubtful, knownOld);
+        return new Attendance(voters.size(), silent, lost, knownOld, doubtful);
+    }
+
+    static boolean isInDoubt(Standing standing) {
+        return standing.getRecovering() || isBelowFloor(standing);
     }
 
     static boolean isBelowFloor(Standing standing) {
@@ -41,18 +52,31 @@ public record Attendance(int voters, int silent, int lost, int doubtful, int kno
     }
 
     public boolean isWhole() {
-        return silent + lost + doubtful == 0;
+        return unheard() + knownOld.size() + doubtful.size() == 0;
+    }
+
+    /** The voters that did not answer themselves. */
+    int unheard() {
+        return silent.size() + lost.size();
+    }
+
+    /** Whether every majority has a member that answered and forgot nothing. */
+    boolean witnessesEveryMajority() {
+        return silent.size() + forgetful() <= voters / 2;
+    }
+
+    /** Whether not even the silent voters could make up for what the disks have lost. */
+    boolean hasLostAMajority() {
+        return forgetful() > voters / 2;
     }
 
     /**
-     * Whether every majority has a member that answered and forgot nothing, given that no more than a minority of the
-     * disks have lost data unnoticed. No rule could do without that: a reboot and an old disk look the same.
+     * A reboot and an old disk look the same, so no cluster could restart without assuming that at most a minority of
+     * the disks are old unnoticed. Disks that are known to have lost data come on top of that.
      */
-    boolean witnessesEveryMajority() {
+    private int forgetful() {
         // Each of two voters holds every commit, so one of them may forget.
         int minority = voters == 2 ? 1 : (voters - 1) / 2;
-        int proved = lost == 0 ? 0 : lost + knownOld;
-        int forgetful = Math.max(proved, Math.min(lost + doubtful, minority));
-        return silent + forgetful <= voters / 2;
+        return lost.size() + knownOld.size() + Math.min(doubtful.size(), minority);
     }
 }

@@ -27,10 +27,10 @@ final class Copier {
         this.pace = pace;
     }
 
-    /** Does nothing while a copy is under way, or the disk is full. {@code onCopied} gets an index that the copy has applied. */
-    void start(String source, LongConsumer onCopied) {
+    /** False while a copy is under way, or the disk is full. {@code onCopied} gets an index that the copy has applied. */
+    boolean start(String source, LongConsumer onCopied) {
         if (copy != null || cancelled || context.disks().ownIsFull()) {
-            return;
+            return false;
         }
         LOG.info("Group {} copies its rows from {}", context.group(), source);
         context.metrics().counter("replication.copies").increment();
@@ -54,11 +54,12 @@ final class Copier {
                             }
                         },
                         context.loop());
+        return true;
     }
 
     /** The entry from which the peers should keep their logs, any of whom may lead next; zero for none. */
     long holdFrom() {
-        return copy == null ? 0 : copy.index();
+        return copy == null ? 0 : Math.max(1, copy.index());
     }
 
     CompletableFuture<?> cancel() {

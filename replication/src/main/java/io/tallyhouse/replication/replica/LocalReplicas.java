@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.StateMachine;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -175,6 +177,19 @@ public final class LocalReplicas implements AutoCloseable {
                         }));
     }
 
+    public List<Stoppage> stoppages() {
+        return new TreeMap<>(replicas).values().stream()
+                .flatMap(replica -> replica.stoppage().stream())
+                .toList();
+    }
+
+    /** Completes once no group that this node is one of two voters of has a third on its way back. */
+    public CompletableFuture<Void> awaitReadmissions() {
+        return CompletableFuture.allOf(replicas.values().stream()
+                .map(replica -> replica.awaitReadmission().exceptionally(_ -> null))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Hands over what this node leads, so that stopping it fails no command. */
     public CompletableFuture<Void> resign() {
         return CompletableFuture.allOf(replicas.values().stream()
@@ -199,10 +214,7 @@ public final class LocalReplicas implements AutoCloseable {
     private void erase(int group) throws IOException {
         if (Files.exists(directory(group))) {
             GroupLog records = log.group(group);
-            StoredReplica.noteDeparture(records);
-            records.reset(ReplicaState.newBuilder()
-                    .addAllDeparted(records.state().getDepartedList())
-                    .build());
+            records.reset(ReplicaState.getDefaultInstance());
             records.syncNow();
             new RowFiles(directory(group), databases).delete();
         }

@@ -44,7 +44,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
         }
         for (Member member : wanted) {
             if (members.getLearnersList().contains(member)) {
-                return leader.getCaughtUpList().contains(member) ? promotion(member, leader) : Optional.empty();
+                return leader.getCaughtUpList().contains(member) ? advance(member, leader) : Optional.empty();
             }
         }
         for (Member member : wanted) {
@@ -80,6 +80,13 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
 
     private static boolean sameNode(Member member, Member other) {
         return member.getNode().equals(other.getNode());
+    }
+
+    /** A promotion counts as soon as it is written, so the voters must first all know that one may come. */
+    private Optional<LeaderRequest> advance(Member learner, Standing leader) {
+        return leader.getCommitted().getOutList().contains(learner)
+                ? change(MemberChange.Kind.ADD_LEARNER, learner, leader.getCommitted())
+                : promotion(learner, leader);
     }
 
     /**

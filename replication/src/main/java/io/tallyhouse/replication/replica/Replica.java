@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.raft.GroupContext;
@@ -43,6 +44,7 @@ public final class Replica {
     private static final long MAX_INBOUND_BYTES = 32 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
     private static final Duration DISK_RETRY = Duration.ofSeconds(2);
+    private static final Duration READMISSION_POLL = Duration.ofMillis(20);
 
     /** Done to a replica's files between two sessions. */
     @FunctionalInterface
@@ -114,6 +116,10 @@ public final class Replica {
             return failedFuture(diskIsFull());
         }
         return inSession(current -> {
+            if (probe.getRebuild()) {
+                current.rebuild();
+                return filesFree.thenComposeAsync(_ -> answer(fromNode, Probe.getDefaultInstance()), context.loop());
+            }
             Standing standing = current.answer(fromNode, probe);
             CompletableFuture<Standing> synced = new CompletableFuture<>();
             context.log().afterSync(() -> synced.complete(standing));
@@ -132,6 +138,28 @@ public final class Replica {
 
     public CompletableFuture<Void> vouch() {
         return inSession(Session::vouch);
+    }
+
+    public Optional<Stoppage> stoppage() {
+        return Optional.ofNullable(session).flatMap(Session::stoppage);
+    }
+
+    /** In a rolling restart the node before this one may be up, and not yet a voter again. */
+    CompletableFuture<Void> awaitReadmission() {
+        return inSession(current -> {
+            Standing own = current.standing();
+            Members members = own.getCommitted();
+            if (current.raft().flatMap(RaftGroup::leader).isEmpty()
+                    || members.getVotersCount() != 2
+                    || !members.getVotersList().contains(own.getSelf())
+                    || members.getLearnersList().stream()
+                            .noneMatch(learner -> context.transport().isConnected(learner.getNode()))) {
+                return completedFuture(null);
+            }
+            CompletableFuture<Void> later = new CompletableFuture<>();
+            context.loop().schedule(() -> later.complete(null), READMISSION_POLL);
+            return later.thenCompose(_ -> awaitReadmission());
+        });
     }
 
     /** Hands leadership to any voter that is caught up, if this replica leads. */
@@ -215,16 +243,22 @@ public final class Replica {
         reopenAfter(files::accept);
     }
 
+    void reform(Reform reform) {
+        reopenAfter(() -> context.log().impose(reform.entry(), reform.state()));
+    }
+
+    /** They are kept, because they may hold commands that the rebuild gave up. */
+    void abandonRows() {
+        reopenAfter(files::setRowsAside);
+    }
+
     /** Damage and removal are mended by rejoining. A disk may get better. Any other error would only recur. */
     void stopped(Session which, Throwable cause) {
         if (!which.equals(session)) {
             return;
         }
-        if (cause instanceof RemovedException removal) {
+        if (cause instanceof RemovedException) {
             LOG.info("Group {} removed this replica, which can rejoin as a new member", context.group());
-            if (!removal.wasReplaced()) {
-                StoredReplica.noteDeparture(context.log());
-            }
             reopenAfter(() -> StoredReplica.reincarnate(context, true));
         } else if (DamagedException.caused(cause)) {
             LOG.error("Setting the damaged rows of group {} aside", context.group(), cause);

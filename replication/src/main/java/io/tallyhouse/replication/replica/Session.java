@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.LogPoints;
 import io.tallyhouse.replication.raft.RaftGroup;
@@ -21,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +40,12 @@ final class Session {
     private final @Nullable StoredReplica stored;
     private final Copier copier;
     private final Recovery recovery = new Recovery();
+    private final Standstill standstill;
     private volatile @Nullable RaftGroup raft;
+    private List<Standing> lastAnswers = List.of();
+    /** In the last round. Only answers to probes that were sent after that show all that the lost voter did. */
+    private boolean foundPartnerLost;
+
     private @Nullable CompletableFuture<Void> vouched;
     private boolean ended;
     /**
@@ -54,6 +59,7 @@ final class Session {
         this.context = context;
         this.stored = stored;
         this.copier = copier;
+        this.standstill = new Standstill(context);
     }
 
     void begin() {
@@ -89,7 +95,9 @@ final class Session {
 
     void receive(String fromNode, Envelope envelope) {
         RaftGroup running = raft;
-        if (running != null && stored != null) {
+        if (running != null
+                && stored != null
+                && envelope.getGeneration() == stored.rows().applied().getGeneration()) {
             running.receive(fromNode, envelope);
             if (envelope.getAppend().getCopyBelow() > running.commitIndex()
                     && envelope.getToIncarnation() == context.self().getIncarnation()) {
@@ -116,10 +124,31 @@ final class Session {
             return failedFuture(
                     Failure.UNAVAILABLE.because("this node has no rows of group " + context.group() + " to vouch for"));
         }
+        if (standing().getKnownOld()) {
+            return failedFuture(Failure.CONFLICT.because(
+                    "this machine's memory shows that its disk is an old copy; run `tallyhouse rebuild` instead"));
+        }
         if (vouched == null) {
             vouched = new CompletableFuture<>();
         }
         return vouched;
+    }
+
+    /** From any thread. */
+    Optional<Stoppage> stoppage() {
+        return standstill.reported();
+    }
+
+    /** Ends the session, and opens a new generation on these rows. */
+    void rebuild() {
+        Standing own = standing();
+        Hearing heard = Hearing.of(own, lastAnswers);
+        List<String> nodes = replica.nodes();
+        if (!own.getStopped() || !heard.best().equals(Optional.of(own)) || !heard.hasMajorityOf(nodes)) {
+            throw Failure.CONFLICT.because(Hearing.partName(context.group()) + " has changed; ask for the plan again");
+        }
+        LOG.warn("An operator rebuilds group {} from this node's copy", context.group());
+        replica.reform(Reform.rebuilding(own, heard, nodes, context.platform().wallTimeMs()));
     }
 
     Standing standing() {
@@ -135,9 +164,15 @@ final class Session {
         if (raft == null && stored != null) {
             stored.describe(standing);
         }
+        rows().map(RowStore::applied)
+                .ifPresent(applied -> standing.setGeneration(applied.getGeneration()).setWallTimeMs(applied.getWallTimeMs()));
+        // Done before anyone hears that this disk has caught up, so that its next reboot is a mere reboot.
+        if (state.getKnownOld() && !Attendance.isInDoubt(standing.build())) {
+            context.log().update(madeUp -> madeUp.setKnownOld(false));
+        }
         return standing.setHeardCommitted(state.getHeardCommitted())
-                .setKnownOld(state.getKnownOld())
-                .addAllDeparted(state.getDepartedList())
+                .setKnownOld(context.log().state().getKnownOld())
+                .setStopped(stoppage().isPresent())
                 .build();
     }
 
@@ -153,6 +188,8 @@ final class Session {
                 && MemberPlan.replacing(context.group(), own.getSelf(), members).isMet(members)
                 && copier.holdFrom() == 0
                 && vouched == null) {
+            standstill.end();
+            foundPartnerLost = false;
             context.loop().schedule(this::round, RUNNING_ROUND);
             return;
         }
@@ -166,22 +203,44 @@ final class Session {
         var _ = Probes.ask(context.transport(), replica.peers(own), probe)
                 .thenAccept(answers -> context.loop().execute(() -> {
                     if (!ended) {
-                        context.loop().schedule(this::round, raft == null ? WAITING_ROUND : RUNNING_ROUND);
+                        context.loop().schedule(this::round, isWaiting(answers) ? WAITING_ROUND : RUNNING_ROUND);
                         heard(answers);
                     }
                 }));
     }
 
+    /** For rows, for witnesses, or to be made a voter. */
+    private boolean isWaiting(List<Standing> answers) {
+        return raft == null
+                || answers.stream()
+                        .anyMatch(answer -> answer.getLeads()
+                                && answer.getCommitted().getLearnersList().contains(context.self()));
+    }
+
     private void heard(List<Standing> answers) {
         answers.forEach(replica::learnPeers);
+        lastAnswers = answers;
         Standing own = standing();
-        Optional<Standing> leader = Stream.concat(Stream.of(own), answers.stream())
-                .filter(Standing::getLeads)
-                .max(Comparator.comparingInt(Standing::getTerm));
-        Optional<Members> withoutSelf = answers.stream()
-                .map(Standing::getCommitted)
-                .filter(members -> showsRemoval(own, members))
-                .findFirst();
+        long generation =
+                Hearing.of(own, answers).best().map(Standing::getGeneration).orElse(0L);
+        if (stored != null && own.getGeneration() < generation) {
+            LOG.warn("Group {} was rebuilt without this node's rows, which are set aside", context.group());
+            replica.abandonRows();
+        } else {
+            heardInGeneration(
+                    own,
+                    answers.stream()
+                            .filter(answer -> !answer.hasEffective() || answer.getGeneration() == generation)
+                            .toList());
+        }
+    }
+
+    private void heardInGeneration(Standing own, List<Standing> answers) {
+        Hearing heard = Hearing.of(own, answers);
+        heard.stoppage(context.group()).ifPresentOrElse(standstill::found, standstill::end);
+        Optional<Standing> leader = heard.leader();
+        boolean partnerWasLost = foundPartnerLost;
+        foundPartnerLost = stored != null && leader.isEmpty() && heard.isPairWithLostVoter();
         if (stored == null) {
             Founding.founders(own, replica.nodes(), answers)
                     .filter(_ -> !answeredFounder)
@@ -190,8 +249,8 @@ final class Session {
                             () -> leader.or(() -> needsVote(own, answers))
                                     .ifPresent(
                                             source -> copyFrom(source.getSelf().getNode())));
-        } else if (withoutSelf.isPresent()) {
-            replica.stopped(this, new RemovedException(own.getSelf(), withoutSelf.get()));
+        } else if (answers.stream().anyMatch(answer -> showsRemoval(own, answer.getCommitted()))) {
+            replica.stopped(this, new RemovedException());
         } else if (vouched != null) {
             LOG.warn("An operator vouched for the disk of group {}", context.group());
             resume(stored, Recovery.vouched(own, answers));
@@ -202,6 +261,9 @@ final class Session {
             recovery.judge(own, answers).ifPresent(verdict -> resume(stored, verdict));
         } else if (leader.isPresent()) {
             takePlace(leader.get());
+        } else if (partnerWasLost && foundPartnerLost && heard.provesWhole(own)) {
+            LOG.warn("The other voter of group {} has lost its disk; this one has every command", context.group());
+            replica.reform(Reform.replacingLostVoter(own, context.log().state(), heard));
         } else {
             unblockElection(raft, stored, own, answers);
         }
@@ -218,7 +280,7 @@ final class Session {
         }
     }
 
-    /** A founder that never got its rows may be the vote without which there can be no leader to copy from. */
+    /** A founder or a new partner that has no rows yet may be the vote without which there can be no leader to copy from. */
     private static Optional<Standing> needsVote(Standing own, List<Standing> answers) {
         return answers.stream()
                 .filter(answer -> answer.getCommitted().getVotersList().contains(own.getSelf()))
@@ -247,7 +309,6 @@ final class Session {
             Member self = context.self();
             context.log()
                     .update(state -> state.setRecovering(false)
-                            .setKnownOld(false)
                             .setTerm(verdict.term())
                             .setVotedFor(self));
             run(from);
@@ -263,10 +324,15 @@ final class Session {
 
     /** Entries that arrived meanwhile may have taken the rows past the copy, which would then take them back. */
     private void copyFrom(String source) {
-        copier.start(source, index -> {
+        boolean started = copier.start(source, index -> {
             if (stored == null || standing().getCommitIndex() < index) {
                 replica.installIncoming();
             }
         });
+        // By the next round, a busy peer may have dropped entries that follow the copy.
+        if (started) {
+            Probe hold = Probe.newBuilder().setGroup(context.group()).setHoldFrom(copier.holdFrom()).build();
+            var _ = Probes.ask(context.transport(), replica.peers(standing()), hold);
+        }
     }
 }

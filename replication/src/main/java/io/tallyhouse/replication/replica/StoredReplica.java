@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
 record StoredReplica(RowStore rows, List<Entry> tail) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
     private static final long REPLAY_STEP_BYTES = 4 << 20;
-    private static final int DEPARTURES_KEPT = 16;
 
     /** Empty if there are no usable rows. A replica that has lost anything gets a new incarnation. */
     static Optional<StoredReplica> open(GroupContext context, RowFiles files) throws IOException {
@@ -57,17 +56,8 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
                 .reset(ReplicaState.newBuilder()
                         .setIncarnation(context.platform().randomLong() | 1)
                         .setHasHistory(hasHistory)
-                        .addAllDeparted(context.log().state().getDepartedList())
                         .build());
         context.log().syncNow();
-    }
-
-    /** Records that the group has removed the present incarnation, so that its successor passes for no lost disk. */
-    static void noteDeparture(GroupLog log) {
-        List<Long> earlier = log.state().getDepartedList();
-        log.update(state -> state.clearDeparted()
-                .addAllDeparted(earlier.subList(Math.max(0, earlier.size() - DEPARTURES_KEPT + 1), earlier.size()))
-                .addDeparted(state.getIncarnation()));
     }
 
     void describe(Standing.Builder standing) {

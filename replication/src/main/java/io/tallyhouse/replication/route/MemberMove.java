@@ -8,6 +8,7 @@ import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.replica.MemberPlan;
 import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.transport.Transport;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Takes a group to a new set of nodes, step by step, from whichever node asked. */
 final class MemberMove {
@@ -63,18 +65,25 @@ final class MemberMove {
                 .whenComplete((_, _) -> platform.loop(group).schedule(this::step, PAUSE));
     }
 
-    /** A node counts once it has rows; a silent one only if it votes already. */
+    /** A node counts once it has rows. A silent one counts if it votes already, or may stay out if a majority votes. */
     private CompletableFuture<ByteString> advance(Standing leader, List<Standing> answers) {
-        Map<String, Member> wanted = new TreeMap<>();
-        leader.getCommitted().getVotersList().forEach(voter -> wanted.put(voter.getNode(), voter));
-        answers.stream()
+        Members members = leader.getCommitted();
+        Map<String, Member> staying = new TreeMap<>();
+        Stream.concat(members.getOutList().stream(), members.getVotersList().stream())
+                .forEach(member -> staying.put(member.getNode(), member));
+        List<Member> present = answers.stream()
                 .filter(Standing::hasCommitted)
-                .forEach(answer -> wanted.put(answer.getSelf().getNode(), answer.getSelf()));
-        wanted.keySet().retainAll(nodes);
-        if (wanted.size() < nodes.size()) {
+                .map(Standing::getSelf)
+                .toList();
+        present.forEach(member -> staying.put(member.getNode(), member));
+        staying.keySet().retainAll(nodes);
+        List<Member> wanted = staying.values().stream()
+                .filter(member -> present.contains(member) || !members.getOutList().contains(member))
+                .toList();
+        if (staying.size() < nodes.size() || 2 * wanted.size() <= nodes.size()) {
             return completedFuture(ByteString.EMPTY);
         }
-        MemberPlan plan = new MemberPlan(group, List.copyOf(wanted.values()), member -> !wanted.containsValue(member));
+        MemberPlan plan = new MemberPlan(group, wanted, member -> !staying.containsValue(member));
         if (plan.isMet(leader.getCommitted()) && leader.getCommitted().equals(leader.getEffective())) {
             done.complete(null);
         }

@@ -1,6 +1,8 @@
 package io.tallyhouse.replication.route;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.platform.Platform;
@@ -20,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.rocksdb.Status;
 
 /** Carries out what placement asks for. */
 public final class ReplicaControl implements Replicas {
@@ -86,6 +87,21 @@ public final class ReplicaControl implements Replicas {
     @Override
     public CompletableFuture<Void> vouch(int group) {
         return local.with(group, Replica::vouch);
+    }
+
+    @Override
+    public List<Stoppage> stoppages() {
+        return local.stoppages();
+    }
+
+    @Override
+    public CompletableFuture<Optional<RebuildPlan>> planRebuild(int group) {
+        return new Rebuilder(group, router.nodes(group), transport).plan();
+    }
+
+    @Override
+    public CompletableFuture<Optional<RebuildPlan>> rebuild(int group) {
+        return new Rebuilder(group, router.nodes(group), transport).rebuild();
     }
 
     public void close() {

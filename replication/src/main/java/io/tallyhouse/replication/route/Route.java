@@ -33,6 +33,10 @@ final class Route {
         return forwards;
     }
 
+    List<String> nodes() {
+        return nodes;
+    }
+
     void setNodes(List<String> newNodes) {
         nodes = newNodes;
     }

@@ -57,6 +57,11 @@ public final class Router implements Groups {
                 .setNodes(nodes);
     }
 
+    /** Empty if placement has not named the group. */
+    List<String> nodes(int group) {
+        return Optional.ofNullable(routes.get(group)).map(Route::nodes).orElse(List.of());
+    }
+
     /** Refuses new requests, and those that are still looking for a leader. */
     public void close() {
         closed = true;

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.rows;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
@@ -11,6 +12,7 @@ import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Members;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,15 +98,25 @@ public final class RowStore {
         LogPosition position = new LogPosition(
                 entry.getIndex(),
                 Math.max(applied.getLogTimeMs(), commands.getLogTimeMs()),
-                Math.max(applied.getWallTimeMs(), commands.getWallTimeMs()));
+                Longs.max(
+                        applied.getWallTimeMs(),
+                        commands.getWallTimeMs(),
+                        entry.getRebuild().getWallTimeMs()));
         requireWhole();
         broken = true;
         List<ByteString> replies = new ArrayList<>(commands.getCommandsCount());
         for (ByteString command : commands.getCommandsList()) {
             replies.add(database.run(rows -> machine.apply(command, position, rows)));
         }
+        if (entry.hasRebuild()) {
+            database.run(rows -> {
+                machine.rebuilt(Duration.ofMillis(entry.getRebuild().getGapMs()), position, rows);
+                return ByteString.EMPTY;
+            });
+        }
         broken = false;
         applied = applied.toBuilder()
+                .setGeneration(Math.max(applied.getGeneration(), entry.getRebuild().getGeneration()))
                 .setIndex(entry.getIndex())
                 .setTerm(entry.getTerm())
                 .setLogTimeMs(position.logTimeMs())

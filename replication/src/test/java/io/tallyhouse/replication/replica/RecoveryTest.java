@@ -25,14 +25,42 @@ class RecoveryTest {
                 .contains(new Recovery.Verdict(3, LogPoints.of(3, 7), 0));
     }
 
+    /** This disk may be old too, and the third may have missed what only those two had. */
     @Test
-    void aPeerThatLostItsDiskCountsAsAnEmptyLogButNotForTheThirdVoter() {
+    void aPeerThatLostItsDiskIsNoWitness() {
         Members members = voters("abc");
         Standing own = standing("a", members, 1, 5);
 
-        assertThat(recovery.judge(own, List.of(wiped("c")))).isEmpty();
-        assertThat(recovery.judge(own, List.of(standing("b", members, 1, 7), wiped("c"))))
+        for (Standing third : List.of(wiped("c"), knownOld(standing("c", members, 1, 5)))) {
+            assertThat(Recovery.weigh(own, List.of(standing("b", members, 1, 7), third)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aDiskThatIsKnownToBeOldNeedsTwoWitnessesThatAreInNoDoubt() {
+        Members members = voters("abc");
+        Standing own = knownOld(standing("a", members, 1, 5));
+        Standing intact = standing("b", members, 1, 7);
+        Standing third = standing("c", members, 1, 5);
+
+        assertThat(Recovery.weigh(own, List.of(intact, knownOld(third)))).isEmpty();
+        assertThat(Recovery.weigh(own, List.of(intact, third.toBuilder().setRecovering(true).build())))
+                .isEmpty();
+        assertThat(Recovery.weigh(own, List.of(intact, third))).contains(new Recovery.Verdict(1, LogPoints.of(1, 7), 0));
+    }
+
+    @Test
+    void oneOfAPairNeedsOnlyTheOtherUntilTheThirdIsReadmitted() {
+        Members readmitted = voters("ab").toBuilder().addLearners(member("c")).build();
+        Members out = readmitted.toBuilder().addOut(member("c")).build();
+        Standing own = standing("a", out, 1, 5);
+
+        assertThat(Recovery.weigh(own, List.of(standing("b", out, 1, 7))))
                 .contains(new Recovery.Verdict(1, LogPoints.of(1, 7), 0));
+        assertThat(Recovery.weigh(own, List.of(standing("c", out, 1, 7)))).isEmpty();
+        assertThat(Recovery.weigh(own, List.of(standing("b", readmitted, 1, 7))))
+                .isEmpty();
     }
 
     @Test
@@ -43,7 +71,8 @@ class RecoveryTest {
                 standing("b", members, 1, 5).toBuilder().setHeardCommitted(6).build();
 
         assertThat(recovery.judge(own, List.of(wiped("b"), wiped("c")))).isEmpty();
-        assertThat(recovery.judge(own, List.of(heardOfMore, wiped("c")))).isEmpty();
+        assertThat(recovery.judge(own, List.of(heardOfMore, standing("c", members, 1, 5))))
+                .isEmpty();
     }
 
     /** The silent one and two old disks may have committed what nobody else has. */
@@ -86,9 +115,11 @@ class RecoveryTest {
 
         assertThat(Recovery.weigh(own, List.of(removing.apply("b")))).isEmpty();
         assertThat(Recovery.weigh(own, List.of(removing.apply("b"), wiped("c"))))
-                .isPresent();
+                .isEmpty();
         assertThat(recovery.judge(own, List.of(removing.apply("b"), removing.apply("c"))))
                 .isEmpty();
+        assertThat(Recovery.weigh(own, List.of(removing.apply("b"), removing.apply("c"))))
+                .isPresent();
         assertThat(recovery.fenceTerm()).isEqualTo(3);
     }
 
@@ -115,16 +146,6 @@ class RecoveryTest {
         assertThat(recovery.judge(own, List.of(standing("a", members, 1, 5)))).isEmpty();
         assertThat(recovery.judge(own, List.of(standing("a", members, 1, 5), standing("b", members, 1, 5))))
                 .isPresent();
-    }
-
-    /** Its leaving shows that there is a newer membership, which may have committed without the third. */
-    @Test
-    void aVoterThatLeftTheGroupIsNoLostDisk() {
-        Members members = voters("abc");
-        Standing back = wiped("c").toBuilder().addDeparted(1).build();
-
-        assertThat(recovery.judge(standing("a", members, 1, 5), List.of(standing("b", members, 1, 5), back)))
-                .isEmpty();
     }
 
     @Test
@@ -162,6 +183,10 @@ class RecoveryTest {
                 .setCommitted(members)
                 .setEffective(members)
                 .build();
+    }
+
+    private static Standing knownOld(Standing standing) {
+        return standing.toBuilder().setRecovering(true).setKnownOld(true).build();
     }
 
     private static Standing wiped(String node) {

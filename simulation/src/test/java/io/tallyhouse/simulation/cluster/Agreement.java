@@ -9,9 +9,10 @@ import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.simulation.world.World;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -22,16 +23,22 @@ import java.util.function.Function;
  */
 final class Agreement {
     private static final byte[] KEY = {(byte) 0xFE};
+    private static final int STATE_BYTES = 3 * Long.BYTES;
     private static final ByteString PADDING = ByteString.copyFrom(new byte[150_000]);
 
     private final World world;
     private final int group;
-    private final List<Long> hashes = new ArrayList<>();
+    private final Map<Long, Long> hashes = new HashMap<>();
     private final Set<Long> applied = new HashSet<>();
     private final Set<Long> refused = new HashSet<>();
     private final boolean pads;
     private long lastRequest;
     private long highestAnswered;
+    /** The wall time of the last rebuild. The rows of earlier histories are no longer checked. */
+    private long history;
+
+    private boolean givenUp;
+    private boolean mayLose;
     private LogPosition lastPosition = new LogPosition(0, 0, 0);
 
     Agreement(World world, int group) {
@@ -60,29 +67,43 @@ final class Agreement {
         return answered(highestAnswered, "a read was stale", send.apply(query));
     }
 
+    /** An operator is about to rebuild the group, which must lose no acknowledged command unless {@code mayLose}. */
+    void giveUp(boolean mayLose) {
+        this.givenUp = true;
+        this.mayLose = mayLose;
+    }
+
     StateMachine watching(StateMachine machine) {
         return new StateMachine() {
             @Override
             public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
                 ByteString reply = machine.apply(unpadded(command.substring(Long.BYTES)), position, rows);
                 ByteBuffer state = state(rows);
-                int count = (int) state.getLong() + 1;
+                long count = state.getLong() + 1;
                 long hash = state.getLong() * 31 + Objects.hash(number(command), position, reply);
-                rows.put(
-                        KEY,
-                        ByteBuffer.allocate(2 * Long.BYTES)
-                                .putLong(count)
-                                .putLong(hash)
-                                .array());
-                if (count > hashes.size()) {
-                    hashes.add(hash);
-                    firstApplied(number(command), position);
+                long ofHistory = state.getLong();
+                store(rows, count, hash, ofHistory);
+                if (ofHistory == history && !givenUp) {
+                    if (hashes.putIfAbsent(count, hash) == null) {
+                        firstApplied(number(command), position);
+                    }
+                    world.require(
+                            hashes.get(count) == hash,
+                            () -> "replicas of group %d disagree on command %d, in entry %d"
+                                    .formatted(group, count, position.index()));
                 }
-                world.require(
-                        hashes.get(count - 1) == hash,
-                        () -> "replicas of group %d disagree on command %d, in entry %d"
-                                .formatted(group, count, position.index()));
                 return numbered(count, reply);
+            }
+
+            @Override
+            public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+                machine.rebuilt(gap, position, rows);
+                ByteBuffer state = state(rows);
+                long count = state.getLong();
+                store(rows, count, state.getLong(), position.wallTimeMs());
+                if (position.wallTimeMs() > history) {
+                    beginHistory(count, position);
+                }
             }
 
             @Override
@@ -90,6 +111,20 @@ final class Agreement {
                 return numbered(state(rows).getLong(), machine.query(query, position, rows));
             }
         };
+    }
+
+    private void beginHistory(long count, LogPosition position) {
+        world.require(givenUp, () -> "group " + group + " was rebuilt unasked");
+        world.require(mayLose || count >= highestAnswered, () -> "a rebuild did not take the best copy");
+        history = position.wallTimeMs();
+        givenUp = false;
+        hashes.clear();
+        highestAnswered = count;
+        lastPosition = position;
+    }
+
+    private static void store(WritableRows rows, long count, long hash, long history) {
+        rows.put(KEY, ByteBuffer.allocate(STATE_BYTES).putLong(count).putLong(hash).putLong(history).array());
     }
 
     /** Large commands push entries out of the leader's heap, which a short run would not do otherwise. */
@@ -126,7 +161,7 @@ final class Agreement {
     }
 
     private static ByteBuffer state(Rows rows) {
-        return ByteBuffer.wrap(Objects.requireNonNullElse(rows.get(KEY), new byte[2 * Long.BYTES]));
+        return ByteBuffer.wrap(Objects.requireNonNullElse(rows.get(KEY), new byte[STATE_BYTES]));
     }
 
     private static ByteString numbered(long number, ByteString body) {

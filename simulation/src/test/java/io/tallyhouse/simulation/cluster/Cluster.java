@@ -3,20 +3,27 @@ package io.tallyhouse.simulation.cluster;
 import com.google.protobuf.TextFormat;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -80,14 +87,14 @@ public final class Cluster {
 
     /** Whether every shard has all its replicas, by what an operator can see. Blocks. */
     boolean isHealthy() {
-        return placement.keySet().stream()
-                .allMatch(shard -> status(shard)
-                        .filter(status -> status.healthy()
-                                && status.voters().stream()
-                                        .sorted()
-                                        .toList()
-                                        .equals(members(shard).stream().sorted().toList()))
-                        .isPresent());
+        return placement.keySet().stream().allMatch(this::isHealthy);
+    }
+
+    boolean isHealthy(int shard) {
+        return status(shard)
+                .filter(status ->
+                        status.healthy() && status.voters().size() == members(shard).size() && Set.copyOf(status.voters()).equals(Set.copyOf(members(shard))))
+                .isPresent();
     }
 
     /** Puts each replica's account of itself into the trace. */
@@ -113,7 +120,22 @@ public final class Cluster {
         }
     }
 
-    int replicas() {
+    /** What the machines report of a shard. */
+    List<Stoppage> stoppages(int shard) {
+        return machines.stream()
+                .flatMap(machine -> machine.stoppages().stream())
+                .filter(stoppage -> stoppage.part().equals("shard " + shard))
+                .toList();
+    }
+
+    /** A client that sends bare commands and reads, first through {@code node}. Its calls block. */
+    TableLifecycle client(Machine node) {
+        Groups gateway = new Gateway(world, this, node, Duration.ofSeconds(5));
+        return new TableShards(gateway, this::shards, new MemoryObjectStore(InstantSource.system()), settings)
+                .lifecycle();
+    }
+
+    public int replicas() {
         return replicas;
     }
 

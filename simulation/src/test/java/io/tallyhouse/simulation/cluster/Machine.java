@@ -3,12 +3,14 @@ package io.tallyhouse.simulation.cluster;
 import com.google.common.base.Throwables;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.simulation.disk.Drive;
 import io.tallyhouse.simulation.disk.FileDatabases;
 import io.tallyhouse.simulation.world.World;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,6 +29,7 @@ public final class Machine {
     private long seemsUpUntilNanos;
     private long clockErrorMs;
     private boolean damaged;
+    private boolean starting;
 
     Machine(String id, Cluster cluster, World world) {
         this.id = id;
@@ -78,6 +81,7 @@ public final class Machine {
         }
         world.note("start " + id);
         boot();
+        starting = true;
         process.run(() -> {
             try {
                 service = ReplicationService.start(
@@ -94,8 +98,13 @@ public final class Machine {
                 process.die();
                 return;
             }
+            starting = false;
             cluster.place(id, service.replicas());
         });
+    }
+
+    boolean isStarting() {
+        return starting && isUp();
     }
 
     void kill() {
@@ -133,6 +142,10 @@ public final class Machine {
 
     Set<Integer> led() {
         return isUp() ? service.groups().ledHere() : Set.of();
+    }
+
+    List<Stoppage> stoppages() {
+        return isUp() ? service.replicas().stoppages() : List.of();
     }
 
     void setClockError(long errorMs) {

@@ -16,13 +16,18 @@ import java.util.stream.Stream;
  * they have not made up for. It learns that as an operator would, from the shards' health.
  */
 public final class Nemesis {
+    private static final Duration OPERATOR_DELAY = Duration.ofSeconds(10);
+
     private final World world;
     private final Chance chance;
     private final Cluster cluster;
     private final Mover mover;
     private final Machine badClock;
     private final Set<Machine> lostData = new LinkedHashSet<>();
+    private final Set<Machine> rebooted = new LinkedHashSet<>();
+    /** Losses and reboots. */
     private long losses;
+
     private boolean striking = true;
 
     public Nemesis(World world, Cluster cluster) {
@@ -53,6 +58,31 @@ public final class Nemesis {
             machine.drive().inSteps(0, () -> {});
             machine.start();
         }
+        world.spawn(this::vouchWhereStopped);
+    }
+
+    /**
+     * A lost disk beside a reboot that came too soon looks like two lost disks, and rightly stops a shard. Only then
+     * does an operator step in, and only to say what is true: that the rebooted disk lost nothing.
+     */
+    private void vouchWhereStopped() {
+        List<Machine> truthful = rebooted.stream()
+                .filter(machine -> !lostData.isEmpty() && !lostData.contains(machine))
+                .toList();
+        while (!truthful.isEmpty()) {
+            world.sleep(OPERATOR_DELAY.toNanos());
+            for (int shard = 1; shard <= cluster.shards(); shard++) {
+                int stopped = shard;
+                for (Machine machine : truthful) {
+                    if (cluster.stoppages(shard).stream()
+                            .anyMatch(stoppage -> stoppage.unproven().contains(machine.id()))) {
+                        world.count("vouches");
+                        world.note("vouch for " + machine.id());
+                        machine.ask(node -> node.replicas().vouch(stopped), OPERATOR_DELAY);
+                    }
+                }
+            }
+        }
     }
 
     private Machine victim() {
@@ -65,11 +95,11 @@ public final class Nemesis {
     private void strike(Fault fault, Machine victim) {
         world.note(fault + " " + victim.id());
         switch (fault) {
-            case KILL -> crash(victim, victim::kill);
-            case POWER_LOSS -> crash(victim, victim::losePower);
+            case KILL -> crash(victim, () -> kill(victim));
+            case POWER_LOSS -> crash(victim, () -> reboot(victim));
             case POWER_LOSS_OF_ALL ->
                 crash(victim, () -> {
-                    cluster.machines().forEach(Machine::losePower);
+                    cluster.machines().forEach(this::reboot);
                     cluster.machines().forEach(this::startLater);
                 });
             case PAUSE -> victim.process().pause(lengthNanos());
@@ -109,6 +139,21 @@ public final class Nemesis {
         } else {
             victim.drive().inSteps(1 + chance.below(30), strike);
         }
+    }
+
+    /** A process that dies before it has moved the mark leaves its disk as unproven as a reboot does. */
+    private void kill(Machine victim) {
+        if (victim.isStarting()) {
+            rebooted.add(victim);
+            losses++;
+        }
+        victim.kill();
+    }
+
+    private void reboot(Machine victim) {
+        rebooted.add(victim);
+        losses++;
+        victim.losePower();
     }
 
     private void fill(Machine machine) {
@@ -163,7 +208,7 @@ public final class Nemesis {
         if (chance.oneIn(2)) {
             victim.kill();
         } else {
-            victim.losePower();
+            reboot(victim);
         }
         loss.run();
         startLater(victim);
@@ -190,9 +235,10 @@ public final class Nemesis {
     private void watchHealth() {
         while (striking) {
             long lossesBefore = losses;
-            if (!lostData.isEmpty() && cluster.isHealthy() && losses == lossesBefore) {
+            if (lostData.size() + rebooted.size() > 0 && cluster.isHealthy() && losses == lossesBefore) {
                 world.note("healthy again");
                 lostData.clear();
+                rebooted.clear();
             }
             world.sleep(chance.nanos(20, 300));
         }

@@ -2,15 +2,9 @@ package io.tallyhouse.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.table.TableLifecycle;
-import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.store.MemoryObjectStore;
-import io.tallyhouse.replication.Groups;
 import io.tallyhouse.simulation.world.Outcome;
 import io.tallyhouse.simulation.world.World;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 
@@ -42,17 +36,11 @@ abstract class ScriptedRun {
     }
 
     void write(Machine through) {
-        tables(through).settledNaming(new TableId(1, 1, 1));
+        cluster.client(through).settledNaming(new TableId(1, 1, 1));
     }
 
     void read(Machine through) {
-        tables(through).naming(new TableId(1, 1, 1));
+        cluster.client(through).naming(new TableId(1, 1, 1));
     }
 
-    private TableLifecycle tables(Machine node) {
-        Groups gateway = new Gateway(world, cluster, node, Duration.ofSeconds(5));
-        return new TableShards(
-                        gateway, cluster::shards, new MemoryObjectStore(InstantSource.system()), cluster.settings())
-                .lifecycle();
-    }
 }

@@ -1,0 +1,164 @@
+package io.tallyhouse.replication.replica;
+
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.raft.LogPoints;
+import io.tallyhouse.replication.wire.LogPoint;
+import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** What the replicas that answered one round of probes know between them. */
+public record Hearing(List<Standing> standings) {
+    private static final Comparator<Standing> NEWER = Comparator.comparingLong(Standing::getGeneration)
+            .thenComparing(Standing::getLast, LogPoints.ORDER)
+            .thenComparingLong(Standing::getCommitIndex)
+            .thenComparing(standing -> standing.getSelf().getNode());
+
+    static Hearing of(Standing own, List<Standing> answers) {
+        return new Hearing(Stream.concat(Stream.of(own), answers.stream()).toList());
+    }
+
+    public static String partName(int group) {
+        return group == Groups.ROOT ? "root" : "shard " + group;
+    }
+
+    /** Empty if none has rows. */
+    public Optional<Standing> best() {
+        return standings.stream().filter(Standing::hasEffective).max(NEWER);
+    }
+
+    public Optional<Standing> leader() {
+        return standings.stream().filter(Standing::getLeads).max(Comparator.comparingInt(Standing::getTerm));
+    }
+
+    /** The other node that would catch up soonest, if any answered. */
+    Optional<Standing> bestBeside(Member member) {
+        return standings.stream()
+                .filter(standing -> !standing.getSelf().getNode().equals(member.getNode()))
+                .max(NEWER);
+    }
+
+    int highestTerm() {
+        return standings.stream().mapToInt(Standing::getTerm).max().orElseThrow();
+    }
+
+    /** The highest that anyone knew to be committed. */
+    long committedIndex() {
+        return standings.stream()
+                .mapToLong(standing -> Math.max(standing.getCommitIndex(), standing.getHeardCommitted()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** Only a voter can stand for election, so a floor that only a learner reaches might never be met. */
+    LogPoint bestLogOfAVoter() {
+        Standing newest = best().orElseThrow();
+        return standings.stream()
+                .filter(standing -> votes(standing, newest.getEffective())
+                        || (votes(standing, newest.getCommitted())
+                                && !standing.getEffective().getOutList().contains(standing.getSelf())))
+                .map(Standing::getLast)
+                .max(LogPoints.ORDER)
+                .orElse(LogPoint.getDefaultInstance());
+    }
+
+    /** Whether the answers are sure to show every committed entry. One that no voter has proves a lost majority. */
+    boolean showsEveryCommit() {
+        return attendances().allMatch(Attendance::witnessesEveryMajority)
+                && bestLogOfAVoter().getIndex() >= committedIndex();
+    }
+
+    /**
+     * Every set of voters whose majority may have done something that is missing from the newest log heard. A later
+     * leader may have undone its last change. And the next change counts from when it is written, so a majority of its
+     * result can commit it with no majority of the voters that are known.
+     */
+    Stream<List<Member>> electorates() {
+        Standing newest = best().orElseThrow();
+        List<Member> voters = newest.getEffective().getVotersList();
+        Stream<List<Member>> removals = voters.stream()
+                .filter(_ -> voters.size() > 2)
+                .map(leaving ->
+                        voters.stream().filter(voter -> !voter.equals(leaving)).toList());
+        return Stream.concat(
+                Stream.of(newest.getEffective(), newest.getCommitted()).flatMap(Hearing::withPromotions), removals);
+    }
+
+    /** Empty if the group has a leader, is being founded, or can mend itself with those that answered. */
+    Optional<Stoppage> stoppage(int group) {
+        if (leader().isPresent() || best().isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> silent = nodes(Attendance::silent);
+        List<String> unproven = nodes(Attendance::doubtful);
+        List<String> lost = nodes(heard -> Stream.concat(heard.lost().stream(), heard.knownOld().stream())
+                .toList());
+        if (showsEveryCommit() && (canElect() || isPairWithLostVoter())) {
+            return Optional.empty();
+        }
+        if (silent.isEmpty() || attendances().anyMatch(Attendance::hasLostAMajority)) {
+            return Optional.of(new Stoppage(
+                    partName(group), Stoppage.Cause.MAJORITY_LOST, lost.isEmpty() ? unproven : lost, unproven));
+        }
+        Stoppage.Cause cause = unproven.isEmpty() ? Stoppage.Cause.MEMBERS_SILENT : Stoppage.Cause.WITNESSES_SILENT;
+        return Optional.of(new Stoppage(partName(group), cause, silent, unproven));
+    }
+
+    /** Whether this voter is sure to hold every committed entry, and no other could be elected over it. */
+    boolean provesWhole(Standing voter) {
+        return !Attendance.isInDoubt(voter)
+                && votes(voter, voter.getEffective())
+                && voter.getEffective().getVotersList().equals(best().orElseThrow().getEffective().getVotersList())
+                && showsEveryCommit()
+                && bestLogOfAVoter().equals(voter.getLast());
+    }
+
+    /** The rest of these nodes are then too few to go on by themselves. */
+    public boolean hasMajorityOf(List<String> nodes) {
+        return 2 * standings.stream().filter(standing -> nodes.contains(standing.getSelf().getNode())).count() > nodes.size();
+    }
+
+    /** Such a group can hold no election, however well the other voter is. */
+    boolean isPairWithLostVoter() {
+        Attendance voters = newestVoters();
+        return voters.voters() == 2 && voters.lost().size() == 1;
+    }
+
+    private boolean canElect() {
+        Attendance voters = newestVoters();
+        return 2 * voters.unheard() < voters.voters();
+    }
+
+    private Attendance newestVoters() {
+        return Attendance.of(best().orElseThrow().getEffective().getVotersList(), standings);
+    }
+
+    private Stream<Attendance> attendances() {
+        LogPoint bestLog = bestLogOfAVoter();
+        return electorates().map(voters -> Attendance.of(voters, standings, bestLog));
+    }
+
+    private List<String> nodes(Function<Attendance, List<String>> kind) {
+        return attendances().map(kind).flatMap(List::stream).distinct().sorted().toList();
+    }
+
+    private static Stream<List<Member>> withPromotions(Members members) {
+        List<Member> voters = members.getVotersList();
+        return Stream.concat(
+                Stream.of(voters),
+                members.getLearnersList().stream()
+                        .filter(learner -> !members.getOutList().contains(learner))
+                        .map(learner -> Stream.concat(voters.stream(), Stream.of(learner))
+                                .toList()));
+    }
+
+    private static boolean votes(Standing standing, Members members) {
+        return members.getVotersList().contains(standing.getSelf());
+    }
+}

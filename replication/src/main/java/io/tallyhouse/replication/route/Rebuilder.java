@@ -1,0 +1,56 @@
+package io.tallyhouse.replication.route;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.replication.replica.Hearing;
+import io.tallyhouse.replication.replica.Probes;
+import io.tallyhouse.replication.wire.Probe;
+import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds the best copy of a stopped group, from any node, and has its holder start the group again from it. */
+record Rebuilder(int group, List<String> nodes, Transport transport) {
+    /** The source applies the end of its log before it answers. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    CompletableFuture<Optional<RebuildPlan>> plan() {
+        return Probes.ask(transport, nodes, Probe.newBuilder().setGroup(group).build())
+                .thenApply(Hearing::new)
+                .thenApply(heard -> heard.best()
+                        .filter(best -> best.getStopped() && heard.leader().isEmpty())
+                        .map(best -> planFrom(best, heard)));
+    }
+
+    CompletableFuture<Optional<RebuildPlan>> rebuild() {
+        Probe order = Probe.newBuilder().setGroup(group).setRebuild(true).build();
+        return plan().thenCompose(found -> found.map(plan -> transport
+                        .call(plan.sources().getFirst(), Service.RAFT, order.toByteString(), TIMEOUT)
+                        .thenApply(_ -> found))
+                .orElse(completedFuture(found)));
+    }
+
+    private RebuildPlan planFrom(Standing best, Hearing heard) {
+        List<String> unheard = nodes.stream()
+                .filter(node -> heard.standings().stream()
+                        .noneMatch(answer -> answer.getSelf().getNode().equals(node)))
+                .toList();
+        if (!heard.hasMajorityOf(nodes)) {
+            throw Failure.CONFLICT.because(
+                    "%s can be rebuilt only while most of its nodes run. Start more of %s, with empty disks if need be."
+                            .formatted(Hearing.partName(group), String.join(", ", unheard)));
+        }
+        return new RebuildPlan(
+                Hearing.partName(group),
+                List.of(best.getSelf().getNode()),
+                Instant.ofEpochMilli(best.getWallTimeMs()),
+                unheard);
+    }
+}
