@@ -154,7 +154,8 @@ class TwoStruckTest {
     private void awaitStoppage(Cause cause, List<String> nodes, List<String> unproven) {
         List<Stoppage> expected = List.of(new Stoppage("shard 1", cause, nodes, unproven));
         for (TestNode node : cluster.running()) {
-            eventually().untilAsserted(() -> assertThat(node.replicas().stoppages()).isEqualTo(expected));
+            eventually()
+                    .untilAsserted(() -> assertThat(node.replicas().stoppages()).isEqualTo(expected));
         }
         assertThat(ReplicationTest.failureOf(b.groups().query(GROUP, ByteString.EMPTY)))
                 .isEqualTo(Failure.UNAVAILABLE);

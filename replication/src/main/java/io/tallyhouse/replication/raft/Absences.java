@@ -48,7 +48,8 @@ final class Absences {
             if (member.equals(Models.NOBODY)) {
                 continue;
             }
-            boolean connected = context.transport().isConnected(Models.member(member).getNode());
+            boolean connected =
+                    context.transport().isConnected(Models.member(member).getNode());
             if (state.leaderState() == null ? connected : followers.answers(member)) {
                 absences.remove(member);
             } else {
@@ -77,7 +78,8 @@ final class Absences {
         }
         Members members = Models.members(state.committedGroupMembers());
         return state.remoteMembers().stream()
-                .filter(member -> absences.containsKey(member) && absences.get(member).isLong())
+                .filter(member ->
+                        absences.containsKey(member) && absences.get(member).isLong())
                 .map(Models::member)
                 .filter(absent -> !members.getOutList().contains(absent) && leavesAPair(members, absent))
                 .findFirst();

@@ -158,7 +158,10 @@ final class LeaderDesk {
                         .build())
                 .thenAccept(reply -> {
                     if (reply.hasResult()) {
-                        LOG.info("Group {} goes on without {}, until it has caught up", context.group(), absent.getNode());
+                        LOG.info(
+                                "Group {} goes on without {}, until it has caught up",
+                                context.group(),
+                                absent.getNode());
                     }
                 });
     }
@@ -184,7 +187,8 @@ final class LeaderDesk {
                 .addAllLearners(change.getMembers().getLearnersList().stream()
                         .filter(stays)
                         .toList())
-                .addAllOut(change.getMembers().getOutList().stream().filter(stays).toList());
+                .addAllOut(
+                        change.getMembers().getOutList().stream().filter(stays).toList());
         switch (change.getKind()) {
             case ADD_LEARNER -> result.addLearners(change.getMember());
             case PUT_OUT -> result.addLearners(change.getMember()).addOut(change.getMember());

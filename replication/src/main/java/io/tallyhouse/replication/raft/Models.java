@@ -81,7 +81,8 @@ final class Models {
                 .setMembers(Stream.concat(
                                 voters.stream(),
                                 members.getLearnersList().stream()
-                                        .<RaftEndpoint>map(learner -> new Endpoint(learner, members.getOutList().contains(learner))))
+                                        .<RaftEndpoint>map(learner -> new Endpoint(
+                                                learner, members.getOutList().contains(learner))))
                         .toList())
                 .setVotingMembers(voters)
                 .build();

@@ -41,7 +41,12 @@ final class Outbox implements io.microraft.transport.Transport {
     private final CatchUp catchUp;
     private final Map<RaftEndpoint, Long> lastAppendNanos = new HashMap<>();
 
-    Outbox(GroupContext context, long generation, Supplier<RaftNodeImpl> node, CatchUp catchUp, BooleanSupplier mayCampaign) {
+    Outbox(
+            GroupContext context,
+            long generation,
+            Supplier<RaftNodeImpl> node,
+            CatchUp catchUp,
+            BooleanSupplier mayCampaign) {
         this.context = context;
         this.generation = generation;
         this.node = node;

@@ -67,8 +67,12 @@ public final class RaftGroup {
                 .setClock(timers.clock())
                 .setRandom(new Random(context.platform().randomLong()))
                 .setStore(new LogStore(context, this::node))
-                .setTransport(
-                        new Outbox(context, rows.applied().getGeneration(), this::node, new CatchUp(context, this::node, followers), this::mayCampaign))
+                .setTransport(new Outbox(
+                        context,
+                        rows.applied().getGeneration(),
+                        this::node,
+                        new CatchUp(context, this::node, followers),
+                        this::mayCampaign))
                 .setStateMachine(applier)
                 .setRaftNodeReportListener(_ -> wake())
                 .build();

@@ -97,8 +97,8 @@ public record Hearing(List<Standing> standings) {
         }
         List<String> silent = nodes(Attendance::silent);
         List<String> unproven = nodes(Attendance::doubtful);
-        List<String> lost = nodes(heard -> Stream.concat(heard.lost().stream(), heard.knownOld().stream())
-                .toList());
+        List<String> lost = nodes(heard ->
+                Stream.concat(heard.lost().stream(), heard.knownOld().stream()).toList());
         if (showsEveryCommit() && (canElect() || isPairWithLostVoter())) {
             return Optional.empty();
         }
@@ -114,14 +114,21 @@ public record Hearing(List<Standing> standings) {
     boolean provesWhole(Standing voter) {
         return !Attendance.isInDoubt(voter)
                 && votes(voter, voter.getEffective())
-                && voter.getEffective().getVotersList().equals(best().orElseThrow().getEffective().getVotersList())
+                && voter.getEffective()
+                        .getVotersList()
+                        .equals(best().orElseThrow().getEffective().getVotersList())
                 && showsEveryCommit()
                 && bestLogOfAVoter().equals(voter.getLast());
     }
 
     /** The rest of these nodes are then too few to go on by themselves. */
     public boolean hasMajorityOf(List<String> nodes) {
-        return 2 * standings.stream().filter(standing -> nodes.contains(standing.getSelf().getNode())).count() > nodes.size();
+        return 2
+                        * standings.stream()
+                                .filter(standing ->
+                                        nodes.contains(standing.getSelf().getNode()))
+                                .count()
+                > nodes.size();
     }
 
     /** Such a group can hold no election, however well the other voter is. */

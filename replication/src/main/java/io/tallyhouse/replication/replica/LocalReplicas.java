@@ -178,9 +178,10 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     public List<Stoppage> stoppages() {
-        return new TreeMap<>(replicas).values().stream()
-                .flatMap(replica -> replica.stoppage().stream())
-                .toList();
+        return new TreeMap<>(replicas)
+                .values().stream()
+                        .flatMap(replica -> replica.stoppage().stream())
+                        .toList();
     }
 
     /** Completes once no group that this node is one of two voters of has a third on its way back. */

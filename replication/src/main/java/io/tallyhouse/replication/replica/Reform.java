@@ -31,7 +31,8 @@ record Reform(Entry entry, ReplicaState state) {
      */
     static Reform rebuilding(Standing own, Hearing heard, List<String> nodes, long nowMs) {
         Member self = own.getSelf();
-        String partner = heard.bestBeside(self).map(other -> other.getSelf().getNode()).orElse(self.getNode());
+        String partner =
+                heard.bestBeside(self).map(other -> other.getSelf().getNode()).orElse(self.getNode());
         List<Member> places = Stream.concat(nodes.stream(), Stream.of(partner))
                 .distinct()
                 .filter(node -> !node.equals(self.getNode()))
@@ -40,16 +41,27 @@ record Reform(Entry entry, ReplicaState state) {
         Entry entry = entry(
                         own,
                         heard,
-                        Stream.concat(Stream.of(self), places.stream().filter(place -> place.getNode().equals(partner)))
+                        Stream.concat(
+                                        Stream.of(self),
+                                        places.stream()
+                                                .filter(place -> place.getNode().equals(partner)))
                                 .toList(),
-                        places.stream().filter(place -> !place.getNode().equals(partner)).toList())
+                        places.stream()
+                                .filter(place -> !place.getNode().equals(partner))
+                                .toList())
                 .setRebuild(Rebuild.newBuilder()
                         .setGeneration(Math.max(own.getGeneration() + 1, nowMs))
                         .setWallTimeMs(nowMs)
                         .setGapMs(Math.max(0, nowMs - own.getWallTimeMs())))
                 .build();
         return new Reform(
-                entry, voted(ReplicaState.newBuilder().setIncarnation(self.getIncarnation()).setHasHistory(true), entry, self));
+                entry,
+                voted(
+                        ReplicaState.newBuilder()
+                                .setIncarnation(self.getIncarnation())
+                                .setHasHistory(true),
+                        entry,
+                        self));
     }
 
     private static Entry.Builder entry(Standing own, Hearing heard, List<Member> voters, List<Member> out) {

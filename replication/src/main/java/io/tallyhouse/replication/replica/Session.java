@@ -165,7 +165,8 @@ final class Session {
             stored.describe(standing);
         }
         rows().map(RowStore::applied)
-                .ifPresent(applied -> standing.setGeneration(applied.getGeneration()).setWallTimeMs(applied.getWallTimeMs()));
+                .ifPresent(applied ->
+                        standing.setGeneration(applied.getGeneration()).setWallTimeMs(applied.getWallTimeMs()));
         // Done before anyone hears that this disk has caught up, so that its next reboot is a mere reboot.
         if (state.getKnownOld() && !Attendance.isInDoubt(standing.build())) {
             context.log().update(madeUp -> madeUp.setKnownOld(false));
@@ -308,9 +309,8 @@ final class Session {
         if (raft == null) {
             Member self = context.self();
             context.log()
-                    .update(state -> state.setRecovering(false)
-                            .setTerm(verdict.term())
-                            .setVotedFor(self));
+                    .update(state ->
+                            state.setRecovering(false).setTerm(verdict.term()).setVotedFor(self));
             run(from);
         }
     }
@@ -331,7 +331,10 @@ final class Session {
         });
         // By the next round, a busy peer may have dropped entries that follow the copy.
         if (started) {
-            Probe hold = Probe.newBuilder().setGroup(context.group()).setHoldFrom(copier.holdFrom()).build();
+            Probe hold = Probe.newBuilder()
+                    .setGroup(context.group())
+                    .setHoldFrom(copier.holdFrom())
+                    .build();
             var _ = Probes.ask(context.transport(), replica.peers(standing()), hold);
         }
     }

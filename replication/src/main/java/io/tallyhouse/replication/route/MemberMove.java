@@ -78,7 +78,8 @@ final class MemberMove {
         present.forEach(member -> staying.put(member.getNode(), member));
         staying.keySet().retainAll(nodes);
         List<Member> wanted = staying.values().stream()
-                .filter(member -> present.contains(member) || !members.getOutList().contains(member))
+                .filter(member ->
+                        present.contains(member) || !members.getOutList().contains(member))
                 .toList();
         if (staying.size() < nodes.size() || 2 * wanted.size() <= nodes.size()) {
             return completedFuture(ByteString.EMPTY);

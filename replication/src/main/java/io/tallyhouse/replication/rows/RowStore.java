@@ -116,7 +116,8 @@ public final class RowStore {
         }
         broken = false;
         applied = applied.toBuilder()
-                .setGeneration(Math.max(applied.getGeneration(), entry.getRebuild().getGeneration()))
+                .setGeneration(
+                        Math.max(applied.getGeneration(), entry.getRebuild().getGeneration()))
                 .setIndex(entry.getIndex())
                 .setTerm(entry.getTerm())
                 .setLogTimeMs(position.logTimeMs())

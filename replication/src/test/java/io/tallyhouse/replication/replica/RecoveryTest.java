@@ -45,9 +45,12 @@ class RecoveryTest {
         Standing third = standing("c", members, 1, 5);
 
         assertThat(Recovery.weigh(own, List.of(intact, knownOld(third)))).isEmpty();
-        assertThat(Recovery.weigh(own, List.of(intact, third.toBuilder().setRecovering(true).build())))
+        assertThat(Recovery.weigh(
+                        own,
+                        List.of(intact, third.toBuilder().setRecovering(true).build())))
                 .isEmpty();
-        assertThat(Recovery.weigh(own, List.of(intact, third))).contains(new Recovery.Verdict(1, LogPoints.of(1, 7), 0));
+        assertThat(Recovery.weigh(own, List.of(intact, third)))
+                .contains(new Recovery.Verdict(1, LogPoints.of(1, 7), 0));
     }
 
     @Test

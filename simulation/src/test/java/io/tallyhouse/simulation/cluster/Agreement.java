@@ -124,7 +124,13 @@ final class Agreement {
     }
 
     private static void store(WritableRows rows, long count, long hash, long history) {
-        rows.put(KEY, ByteBuffer.allocate(STATE_BYTES).putLong(count).putLong(hash).putLong(history).array());
+        rows.put(
+                KEY,
+                ByteBuffer.allocate(STATE_BYTES)
+                        .putLong(count)
+                        .putLong(hash)
+                        .putLong(history)
+                        .array());
     }
 
     /** Large commands push entries out of the leader's heap, which a short run would not do otherwise. */

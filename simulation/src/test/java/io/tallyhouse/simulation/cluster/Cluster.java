@@ -92,8 +92,9 @@ public final class Cluster {
 
     boolean isHealthy(int shard) {
         return status(shard)
-                .filter(status ->
-                        status.healthy() && status.voters().size() == members(shard).size() && Set.copyOf(status.voters()).equals(Set.copyOf(members(shard))))
+                .filter(status -> status.healthy()
+                        && status.voters().size() == members(shard).size()
+                        && Set.copyOf(status.voters()).equals(Set.copyOf(members(shard))))
                 .isPresent();
     }
 

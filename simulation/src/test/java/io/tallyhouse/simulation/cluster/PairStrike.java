@@ -56,7 +56,9 @@ public final class PairStrike {
         Collections.rotate(holders, chance.below(holders.size()));
         this.struck = holders.subList(0, 2);
         this.third = holders.getLast();
-        this.fates = Stream.generate(() -> chance.pick(List.of(Fate.values()))).limit(2).toList();
+        this.fates = Stream.generate(() -> chance.pick(List.of(Fate.values())))
+                .limit(2)
+                .toList();
     }
 
     /** Blocks until the shard has been judged and is healthy again. */
@@ -144,7 +146,11 @@ public final class PairStrike {
             struck.getFirst().drive().empty();
             struck.getFirst().start();
         }
-        cluster.agreement(1).giveUp(fates.stream().filter(fate -> fate.losesData() || fate == Fate.DEAD).count() > 1);
+        cluster.agreement(1)
+                .giveUp(fates.stream()
+                                .filter(fate -> fate.losesData() || fate == Fate.DEAD)
+                                .count()
+                        > 1);
         while (!succeeds(() -> world.await(third.ask(node -> node.replicas().rebuild(1), VERDICT))
                 .orElseThrow(() -> Failure.UNAVAILABLE.because("not stopped for long enough")))) {
             world.sleep(chance.nanos(100, 1_000));

@@ -42,5 +42,4 @@ abstract class ScriptedRun {
     void read(Machine through) {
         cluster.client(through).naming(new TableId(1, 1, 1));
     }
-
 }
