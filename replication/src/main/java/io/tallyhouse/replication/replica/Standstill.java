@@ -5,12 +5,9 @@ import io.tallyhouse.replication.raft.GroupContext;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reports a stoppage once it has outlasted an ordinary start. Use it on the group's loop, except where said. */
 final class Standstill {
-    private static final Logger LOG = LoggerFactory.getLogger(Standstill.class);
     private static final Duration GRACE = Duration.ofSeconds(3);
 
     private final GroupContext context;
@@ -33,16 +30,12 @@ final class Standstill {
             sinceNanos = nowNanos;
         }
         found = stoppage;
-        if (nowNanos - sinceNanos >= GRACE.toNanos() && !stoppage.equals(reported)) {
-            LOG.warn("{}", stoppage.explanation());
+        if (nowNanos - sinceNanos >= GRACE.toNanos()) {
             reported = stoppage;
         }
     }
 
     void end() {
-        if (reported != null) {
-            LOG.info("{} can go on", Hearing.partName(context.group()));
-        }
         found = null;
         reported = null;
     }
