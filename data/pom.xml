@@ -41,6 +41,11 @@
       <artifactId>parquet-hadoop</artifactId>
       <version>1.17.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+      <version>1.6.23</version>
+    </dependency>
     <!-- Parquet's Java library needs Hadoop's Configuration. These two jars are shaded, so they clash with nothing. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

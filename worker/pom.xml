@@ -28,11 +28,6 @@
       <version>1.28.0</version>
     </dependency>
     <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
-      <version>1.6.23</version>
-    </dependency>
-    <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-model</artifactId>
       <version>${project.version}</version>

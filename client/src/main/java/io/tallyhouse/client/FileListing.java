@@ -4,12 +4,12 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
-import io.tallyhouse.model.Failure;
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.ListedFilePage;
-import java.time.DateTimeException;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -22,10 +22,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.ExpressionParser;
 
 /** The files of one snapshot that may hold rows matching a filter, delete files first, fetched a page at a time. */
 public final class FileListing implements Iterable<ListedFile> {
@@ -54,6 +51,10 @@ public final class FileListing implements Iterable<ListedFile> {
 
     public Schema schema() {
         return schema;
+    }
+
+    TableColumns columns() {
+        return TableColumns.of(schema, pages.first().getNames());
     }
 
     @Override
@@ -85,18 +86,14 @@ public final class FileListing implements Iterable<ListedFile> {
     private static String json(Rest rest, Route route, Expression filter) {
         Schema schema =
                 SchemaParser.fromJson(rest.get(route.with("pageSize", 1)).required("schema"));
-        try {
-            return ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
-        } catch (ValidationException | DateTimeException unfit) {
-            throw Failure.INVALID.because("the filter does not fit the table: " + unfit.getMessage(), unfit);
-        }
+        return Filter.of(schema, filter).toJson();
     }
 
     private List<ListedFile> decode(ListedFilePage page) {
         ContentFiles files = new ContentFiles(table, this::spec);
         return page.getFilesList().stream()
                 .map(FilePages::entry)
-                .map(entry -> new ListedFile(files.of(entry), spec(entry.getSpecId()), entry.getDataSequenceNumber()))
+                .map(entry -> new ListedFile(files.of(entry), spec(entry.getSpecId()), entry))
                 .toList();
     }
 

@@ -1,31 +1,31 @@
 package io.tallyhouse.client;
 
-import java.util.Objects;
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.types.Comparators;
 
-/** A data or delete file of a snapshot. Its sequence number says which deletes reach which rows. */
-public record ListedFile(ContentFile<?> file, PartitionSpec spec, long dataSequenceNumber) {
-    /** Whether this delete file may delete rows of a data file, by Iceberg's rules. */
-    public boolean deletesFrom(ListedFile data) {
-        return switch (file.content()) {
-            case POSITION_DELETES -> {
-                String path = data.file.location();
-                yield dataSequenceNumber >= data.dataSequenceNumber
-                        && Objects.requireNonNullElse(((DeleteFile) file).referencedDataFile(), path)
-                                .equals(path)
-                        && sharesPartitionWith(data);
-            }
-            case EQUALITY_DELETES ->
-                dataSequenceNumber > data.dataSequenceNumber && (spec.isUnpartitioned() || sharesPartitionWith(data));
-            default -> false;
-        };
+/**
+ * A data or delete file of a snapshot.
+ *
+ * @param entry the file as the catalog holds it
+ */
+public record ListedFile(ContentFile<?> file, PartitionSpec spec, FileEntry entry) {
+    /** It says which deletes reach which rows. */
+    public long dataSequenceNumber() {
+        return entry.getDataSequenceNumber();
     }
 
-    private boolean sharesPartitionWith(ListedFile data) {
-        return spec.specId() == data.spec.specId()
-                && Comparators.forType(spec.partitionType()).compare(file.partition(), data.file.partition()) == 0;
+    /** Whether this delete file may delete rows of a data file, by Iceberg's rules. */
+    public boolean deletesFrom(ListedFile data) {
+        return entry.getKind() != FileKind.DATA && DeleteScope.applies(entry, data.entry);
+    }
+
+    public ListedFile withoutStatistics() {
+        return new ListedFile(
+                (ContentFile<?>) file.copyWithoutStats(),
+                spec,
+                entry.toBuilder().clearColumns().build());
     }
 }

@@ -79,7 +79,7 @@ public final class Pin implements AutoCloseable {
 
     /** The rows that match and have not been deleted, read a file at a time. */
     public CloseableIterable<Record> rows(Expression filter) {
-        return new RowReader(files(filter), filter, storage).rows();
+        return new SnapshotRows(files(filter), filter, storage);
     }
 
     /** Reads the snapshot's files, also after a drop. */

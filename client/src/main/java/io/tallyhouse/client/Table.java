@@ -132,8 +132,8 @@ public final class Table {
 
     /** Uploads rows as Parquet with field ids and statistics, a file or more for each partition. It commits nothing. */
     public List<DataFile> write(Iterable<? extends Record> rows) {
-        try (RowWriter writer = new RowWriter(layout, storage)) {
-            return writer.write(rows);
+        try (RowUploads uploads = new RowUploads(layout, storage)) {
+            return uploads.write(rows);
         } catch (IOException failed) {
             throw new UncheckedIOException("cannot write a local Parquet file", failed);
         }

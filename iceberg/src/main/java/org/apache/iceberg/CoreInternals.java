@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.iceberg.encryption.PlaintextEncryptionManager;
 import org.apache.iceberg.io.InputFile;
@@ -82,19 +81,5 @@ public final class CoreInternals {
 
     public static PartitionSpec bindUnchecked(UnboundPartitionSpec spec, Schema schema) {
         return spec.bindUnchecked(schema);
-    }
-
-    public static DeleteFile withSequenceNumber(DeleteFile file, long dataSequenceNumber) {
-        ((BaseFile<?>) file).setDataSequenceNumber(dataSequenceNumber);
-        return file;
-    }
-
-    /** Gives the deletes that apply to a data file with a data sequence number. */
-    public static BiFunction<Long, DataFile, DeleteFile[]> indexDeletes(
-            List<DeleteFile> deletes, Map<Integer, PartitionSpec> specs, Map<Integer, Schema> schemas) {
-        return DeleteFileIndex.builderFor(deletes)
-                .specsById(specs)
-                .schemasById(schemas)
-                .build()::forDataFile;
     }
 }

@@ -7,11 +7,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tallyhouse.data.deletes.DeleteIndex;
+import io.tallyhouse.data.deletes.KeyBounds;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.plan.PlanTask;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
@@ -30,9 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.Schema;
@@ -56,8 +57,18 @@ public final class ScanPlanner {
 
     private record Key(TableId table, long snapshotId, String filterJson) {}
 
+    private record Delete(FileEntry entry, DeleteFile file) {}
+
     /** @param dataToken where the scan's first page with data files starts */
-    private record Deletes(BiFunction<Long, DataFile, DeleteFile[]> index, ByteString dataToken, int weightBytes) {}
+    private record Deletes(DeleteIndex<Delete> index, ByteString dataToken, int weightBytes) {
+        List<DeleteFile> of(FileEntry data, Schema schema) {
+            KeyBounds bounds = new KeyBounds(schema, data);
+            return index.applyingTo(data).stream()
+                    .filter(delete -> bounds.mayMatch(delete.entry()))
+                    .map(Delete::file)
+                    .toList();
+        }
+    }
 
     private final Catalog catalog;
     private final Listings listings;
@@ -169,7 +180,7 @@ public final class ScanPlanner {
                 DataFile file = FileEntries.toDataFile(table, layout, entry);
                 tasks.add(new PlanPage.Task(
                         wanted.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(wanted),
-                        List.of(found.index().apply(entry.getDataSequenceNumber(), file))));
+                        found.of(entry, layout.schema())));
             }
         }
         Optional<String> rest = Optional.of(page.getNextPageToken())
@@ -181,14 +192,13 @@ public final class ScanPlanner {
     }
 
     private Deletes findDeletes(TableId table, TableLayout layout, FileScan.Builder scan) {
-        List<DeleteFile> files = new ArrayList<>();
+        DeleteIndex<Delete> index = new DeleteIndex<>(Delete::entry);
         long bytes = (long) OBJECT_BYTES + scan.getFilterJson().length();
         while (true) {
             FilePage page = catalog.tables().files(TableRef.byId(table), scan.build());
             for (FileEntry entry : page.getFilesList()) {
                 if (entry.getKind() != FileKind.DATA) {
-                    DeleteFile file = FileEntries.toDeleteFile(table, layout, entry);
-                    files.add(CoreInternals.withSequenceNumber(file, entry.getDataSequenceNumber()));
+                    index.add(new Delete(entry, FileEntries.toDeleteFile(table, layout, entry)));
                     bytes += (long) OBJECT_BYTES * (1 + entry.getColumnsCount()) + entry.getSerializedSize();
                 }
             }
@@ -197,11 +207,7 @@ public final class ScanPlanner {
             }
             if (page.getNextPageToken().isEmpty()
                     || page.getFilesList().stream().anyMatch(entry -> entry.getKind() == FileKind.DATA)) {
-                return new Deletes(
-                        CoreInternals.indexDeletes(
-                                files, layout.specs(), Map.of(layout.schema().schemaId(), layout.schema())),
-                        scan.getPageToken(),
-                        Ints.saturatedCast(bytes));
+                return new Deletes(index, scan.getPageToken(), Ints.saturatedCast(bytes));
             }
             scan.setPageToken(page.getNextPageToken());
         }

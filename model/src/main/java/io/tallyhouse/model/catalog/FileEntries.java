@@ -4,14 +4,19 @@ import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -32,11 +37,22 @@ public final class FileEntries {
 
     /** Checks all that can be checked without I/O; a bad file is {@code INVALID}. */
     public static FileEntry of(TableId table, TableLayout layout, ContentFile<?> file) {
+        PartitionSpec spec = layout.spec(file.specId());
+        // Its partition would read as null, so it would miss the rows that it is meant for.
+        require(
+                file.content() == FileContent.DATA || !hasDroppedSource(spec, layout.schema()),
+                file,
+                "deletes for a partition by a dropped column; rewrite the data files, or delete under the present spec");
+        return inPartition(table, layout, file, partition(spec, file.partition()));
+    }
+
+    /** For a file that joins others, in their partition as it is stored. */
+    public static FileEntry inPartition(TableId table, TableLayout layout, ContentFile<?> file, ByteString partition) {
         FileEntry.Builder entry = FileEntry.newBuilder()
                 .setPath(TablePaths.committable(table, file.location()))
                 .setFormat(formatName(file))
                 .setSpecId(file.specId())
-                .setPartition(partition(layout.spec(file.specId()), file.partition()))
+                .setPartition(partition)
                 .setRecordCount(file.recordCount())
                 .setSizeBytes(file.fileSizeInBytes());
         require(file.recordCount() >= 0 && file.recordCount() <= MAX_RECORDS, file, "an impossible record count");
@@ -118,10 +134,25 @@ public final class FileEntries {
                     fieldId > 0 && fieldId <= layout.definition().getLastColumnId(),
                     file,
                     "an equality id that names no column");
+            require(
+                    isKey(layout.schema(), fieldId),
+                    file,
+                    "an equality id of a struct, list or map, or inside a list or map");
         }
         entry.setKind(FileKind.EQUALITY_DELETES)
                 .addAllEqualityIds(ids)
                 .addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
+    }
+
+    /** Iceberg defines equality only for primitives, at the top or inside structs. A dropped one is taken on trust. */
+    private static boolean isKey(Schema schema, int fieldId) {
+        Type type = schema.findType(fieldId);
+        return type == null || (type.isPrimitiveType() && schema.accessorForField(fieldId) != null);
+    }
+
+    private static boolean hasDroppedSource(PartitionSpec spec, Schema schema) {
+        return spec.fields().stream()
+                .anyMatch(field -> !field.transform().isVoid() && schema.findField(field.sourceId()) == null);
     }
 
     private static void require(boolean condition, ContentFile<?> file, String problem) {

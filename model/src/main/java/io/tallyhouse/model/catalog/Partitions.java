@@ -88,6 +88,15 @@ public final class Partitions {
         return partition;
     }
 
+    /** One value, in a type that the caller knows even if its source column has been dropped. */
+    public static @Nullable Object value(ByteString encoded, int position, Type type) {
+        ByteBuffer in = encoded.asReadOnlyByteBuffer();
+        for (int skipped = 0; skipped < position; skipped++) {
+            var _ = read(in, Types.UnknownType.get());
+        }
+        return read(in, type);
+    }
+
     private static void write(ByteArrayDataOutput out, @Nullable Object value) {
         switch (value) {
             case null -> out.write(NULL);

@@ -1,8 +1,7 @@
 package io.tallyhouse.worker.compaction;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.worker.parquet.RowFile;
@@ -11,14 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The positions that are deleted in each of some data files. */
 final class DeletedRows {
-    private static final Schema PATH_AND_POSITION = DeleteSchemaUtil.pathPosSchema();
-
     private final Job job;
     private final Map<ByteBuffer, FileEntry> dataByUri = new HashMap<>();
     private final Map<FileEntry, RoaringBitmap> positions = new HashMap<>();
@@ -26,8 +21,7 @@ final class DeletedRows {
     DeletedRows(Job job, List<FileEntry> data) {
         this.job = job;
         for (FileEntry file : data) {
-            dataByUri.put(
-                    ByteBuffer.wrap(TablePaths.uri(job.table(), file.getPath()).getBytes(UTF_8)), file);
+            dataByUri.put(DeletedPositions.name(TablePaths.uri(job.table(), file.getPath())), file);
         }
     }
 
@@ -51,13 +45,10 @@ final class DeletedRows {
     }
 
     private void read(RowFile delete, Map<FileEntry, RoaringBitmap> named) {
-        delete.forEachRow(PATH_AND_POSITION, (row, _) -> {
-            ByteBuffer uri = row.get(0, ByteBuffer.class);
-            Long position = row.get(1, Long.class);
-            checkArgument(uri != null && position != null, "it lacks a path or a position");
+        DeletedPositions.forEach(delete, (uri, position) -> {
             FileEntry data = dataByUri.get(uri);
             // The stated record count may be false, so it is no reason to forget a position.
-            if (data != null && position >= 0 && PartitionFiles.applies(delete.entry(), data)) {
+            if (data != null && DeleteScope.applies(delete.entry(), data)) {
                 named.computeIfAbsent(data, _ -> new RoaringBitmap()).add(Math.toIntExact(position));
             }
         });

@@ -117,7 +117,7 @@ final class EqualityDeleteTidier {
         for (RowFile input : job.open(inputs)) {
             whole &= job.tryReading(() -> {
                 // Without this check, a column that the file lacks would be copied as nulls.
-                var _ = input.equalityColumns();
+                var _ = input.keyColumns();
                 input.forEachRow(columns, (key, _) -> output.add(key));
             });
         }

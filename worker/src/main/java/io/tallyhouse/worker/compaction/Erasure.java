@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -62,10 +63,8 @@ final class Erasure {
                 break;
             }
             job.keepAlive();
-            everywhere |= file.getKind() == FileKind.EQUALITY_DELETES
-                    && file.getPartition().isEmpty()
-                    && job.layout().specs().size() > 1;
-            partitions.add(PartitionFiles.partitionOf(file));
+            everywhere |= DeleteScope.isTableWide(file) && job.layout().specs().size() > 1;
+            partitions.add(DeleteScope.partitionOf(file));
         }
         return partitions;
     }
@@ -83,7 +82,7 @@ final class Erasure {
             Streams.forEachPair(some.stream(), objects.stream(), (file, object) -> {
                 if (object.filter(stored -> stored.writtenAtMs() <= writtenBeforeMs)
                                 .isPresent()
-                        && deletes.stream().anyMatch(delete -> PartitionFiles.applies(delete, file))) {
+                        && deletes.stream().anyMatch(delete -> DeleteScope.applies(delete, file))) {
                     overdue.add(file);
                 }
             });

@@ -1,6 +1,7 @@
 package io.tallyhouse.worker.compaction;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
@@ -11,7 +12,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.PinnedHead;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
 import io.tallyhouse.worker.parquet.RowFile;
-import io.tallyhouse.worker.parquet.RowReader;
+import io.tallyhouse.worker.parquet.RowFiles;
 import io.tallyhouse.worker.parquet.UnreadableFileException;
 import java.time.InstantSource;
 import java.util.HashSet;
@@ -37,7 +38,7 @@ final class Job implements AutoCloseable {
     private final TableId table;
     private final TableLayout layout;
     private final PinnedHead pin;
-    private final RowReader reader;
+    private final RowFiles files;
     private final Set<Long> unreadableWriteIds = new HashSet<>();
     private boolean writing;
 
@@ -46,7 +47,7 @@ final class Job implements AutoCloseable {
         this.table = table;
         this.layout = layout;
         this.pin = new PinnedHead(context.catalog().pins(), context.clock(), table);
-        this.reader = new RowReader(context.store(), table, layout, context.readers(), this::keepAlive);
+        this.files = new RowFiles(context.store(), table, layout, context.readers(), this::keepAlive);
     }
 
     Context context() {
@@ -108,8 +109,8 @@ final class Job implements AutoCloseable {
         return writing;
     }
 
-    Iterable<RowFile> open(List<FileEntry> files) {
-        return reader.open(files);
+    Iterable<RowFile> open(List<FileEntry> entries) {
+        return files.open(entries);
     }
 
     /** Runs a step that reads one file. Returns false, and remembers it, if the file is to blame for a failure. */
@@ -141,7 +142,7 @@ final class Job implements AutoCloseable {
         List<FileEntry> unreadable = deletes.stream().filter(this::isUnreadable).toList();
         return data.stream()
                 .filter(file -> !isUnreadable(file) && !isReserved(file))
-                .filter(file -> unreadable.stream().noneMatch(delete -> PartitionFiles.applies(delete, file)))
+                .filter(file -> unreadable.stream().noneMatch(delete -> DeleteScope.applies(delete, file)))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.tallyhouse.worker.compaction;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.worker.parquet.RowFile;
@@ -31,7 +32,7 @@ record Merge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows delete
         while (inputs.size() > 1 || !applying(deletes, inputs).isEmpty()) {
             NewFile output = NewFile.of(
                     job,
-                    PartitionFiles.partitionOf(inputs.getFirst()),
+                    DeleteScope.partitionOf(inputs.getFirst()),
                     job.layout().schema(),
                     inputs);
             if (copy(job, inputs, deleted, output)

@@ -1,9 +1,11 @@
 package io.tallyhouse.worker.compaction;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.deletes.DeletedPositions;
+import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.PartitionId;
@@ -11,8 +13,6 @@ import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
-import io.tallyhouse.worker.parquet.RowWriter;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.ContentFile;
@@ -24,7 +24,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
-import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.io.FileAppender;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -56,16 +55,16 @@ final class NewFile {
     }
 
     static FileEntry positionDeletes(Job job, FileEntry data, RoaringBitmap positions) {
-        Schema schema = DeleteSchemaUtil.pathPosSchema();
+        Schema schema = DeletedPositions.COLUMNS;
         NewFile deletes = new NewFile(
                 job,
-                PartitionFiles.partitionOf(data),
+                DeleteScope.partitionOf(data),
                 schema,
                 MetricsConfig.forPositionDelete(),
                 positions.getLongCardinality());
         String uri = TablePaths.uri(job.table(), data.getPath());
         GenericRecord row = GenericRecord.create(schema);
-        row.set(0, ByteBuffer.wrap(uri.getBytes(UTF_8)));
+        row.set(0, DeletedPositions.name(uri));
         positions.stream().forEach(position -> {
             row.set(1, (long) position);
             deletes.add(row);
@@ -116,9 +115,8 @@ final class NewFile {
 
     private FileEntry entry(ContentFile<?> written, long sequenceNumber) {
         checkState(written.recordCount() == rows, "wrote %s rows of %s", written.recordCount(), rows);
-        return FileEntries.of(job.table(), job.layout(), written).toBuilder()
-                // As they were: a value whose source column has been dropped does not survive decoding.
-                .setPartition(partition.getPartition())
+        // As it was stored: a value whose source column has been dropped does not survive decoding.
+        return FileEntries.inPartition(job.table(), job.layout(), written, partition.getPartition()).toBuilder()
                 .setDataSequenceNumber(sequenceNumber)
                 .build();
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.compaction;
 
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan.Direction;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -31,12 +32,12 @@ record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot
                 break;
             }
             latest = added.getAddedSnapshot();
-            lastChange.put(PartitionFiles.partitionOf(added), latest);
+            lastChange.put(DeleteScope.partitionOf(added), latest);
         }
         // Removing data can leave deletes with nothing to apply to.
         if (head.getTotals().getDeleteFiles() > 0) {
             for (FileEntry removed : Pages.changes(tables, table, Direction.REMOVED, after, through)) {
-                lastChange.merge(PartitionFiles.partitionOf(removed), removed.getRemovedSnapshot(), Math::max);
+                lastChange.merge(DeleteScope.partitionOf(removed), removed.getRemovedSnapshot(), Math::max);
             }
         }
         return new TouchedPartitions(lastChange, through);

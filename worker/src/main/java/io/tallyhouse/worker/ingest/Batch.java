@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.ingest;
 
+import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -14,7 +15,6 @@ import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import io.tallyhouse.worker.ingest.rows.Columns;
 import io.tallyhouse.worker.ingest.rows.Rows;
-import io.tallyhouse.worker.parquet.RowWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -6,8 +6,13 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.parquet.HeapBytes;
+import io.tallyhouse.data.parquet.ParquetFile;
+import io.tallyhouse.data.parquet.RowReader;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.store.RangedInputStream;
 import io.tallyhouse.worker.parquet.proto.Cue;
 import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import java.io.BufferedOutputStream;
@@ -17,6 +22,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
 
@@ -34,7 +40,6 @@ public final class ReaderMain {
     private final OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
     private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
     private final CodedOutputStream encoder = CodedOutputStream.newInstance(batch);
-    private final PageCodecs codecs = new PageCodecs();
 
     private ReaderMain() {}
 
@@ -49,39 +54,49 @@ public final class ReaderMain {
         while (next != null) {
             TableLayout layout = TableLayout.parse(
                     next.getLayout().getDefinition(), next.getLayout().getPartsList());
-            Decoders decoders = new Decoders(layout);
-            do {
-                send(read(next, layout, decoders));
-                next = ReadRequest.parseDelimitedFrom(in);
-            } while (next != null && !next.hasLayout());
+            try (RowReader reader = new RowReader(layout.schema(), TableColumns.of(layout))) {
+                do {
+                    send(answer(next, layout, reader));
+                    next = ReadRequest.parseDelimitedFrom(in);
+                } while (next != null && !next.hasLayout());
+            }
         }
     }
 
     /** An error, such as running out of memory, ends the process, and the parent takes that for an answer. */
-    private Cue.Builder read(ReadRequest request, TableLayout layout, Decoders decoders) throws IOException {
-        FileEntry file = request.getFile();
-        ParquetInput input = new ParquetInput(
-                file.getPath(), file.getSizeBytes(), (offset, length) -> fetch(request.getHead(), offset, length));
-        ParquetRows rows = new ParquetRows(file, input, codecs, decoders);
+    private Cue.Builder answer(ReadRequest request, TableLayout layout, RowReader reader) throws IOException {
+        FileEntry entry = request.getFile();
+        RangedInputStream content = new RangedInputStream(
+                entry.getPath(), entry.getSizeBytes(), (offset, length) -> fetch(request.getHead(), offset, length));
         Cue.Builder last = Cue.newBuilder().setProblem("");
-        try {
+        try (ParquetFile file = reader.open(entry, layout.spec(entry.getSpecId()), content)) {
+            long rows = file.rowCount();
+            checkArgument(rows == entry.getRecordCount(), "it has %s rows, not %s", rows, entry.getRecordCount());
             switch (request.getReading()) {
-                case EQUALITY_COLUMNS -> last.setColumnsJson(SchemaParser.toJson(rows.equalityColumns()));
-                case SOME_COLUMNS -> rows.forEachRow(SchemaParser.fromJson(request.getColumnsJson()), this::add);
-                default -> rows.forEachRow(layout.schema(), this::add);
+                case EQUALITY_COLUMNS -> last.setColumnsJson(SchemaParser.toJson(file.keyColumns()));
+                case SOME_COLUMNS -> file.forEachRow(SchemaParser.fromJson(request.getColumnsJson()), this::add);
+                default -> {
+                    file.requireOnlyKnownColumns(layout.definition().getLastColumnId());
+                    file.forEachRow(layout.schema(), this::add);
+                }
             }
             return last.setRows(takeBatch());
-        } catch (UnreadableFileException problem) {
+        } catch (IOException | RuntimeException | LinkageError | StackOverflowError problem) {
+            // The errors come of a codec that is not installed, and of endless nesting.
             var _ = takeBatch();
-            return last.setProblem(Ascii.truncate(String.valueOf(problem.getMessage()), MAX_PROBLEM_CHARACTERS, "..."));
+            return last.setProblem(Ascii.truncate(problem.toString(), MAX_PROBLEM_CHARACTERS, "..."));
         }
     }
 
-    private void add(StructLike row) throws IOException {
-        checkArgument(HeapBytes.of(row) <= MAX_ROW_BYTES, "it has a row of over 4 MB");
-        RowCodec.write(encoder, row);
-        if (batch.size() >= BATCH_BYTES) {
-            send(Cue.newBuilder().setRows(takeBatch()));
+    private void add(StructLike row, int position) {
+        checkArgument(HeapBytes.of(row) <= MAX_ROW_BYTES, "its row %s is of over 4 MB", position);
+        try {
+            RowCodec.write(encoder, row);
+            if (batch.size() >= BATCH_BYTES) {
+                send(Cue.newBuilder().setRows(takeBatch()));
+            }
+        } catch (IOException parentEnded) {
+            throw new UncheckedIOException(parentEnded);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.parquet;
 
+import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;

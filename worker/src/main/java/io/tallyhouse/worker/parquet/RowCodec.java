@@ -3,6 +3,7 @@ package io.tallyhouse.worker.parquet;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.parquet.Struct;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -114,22 +115,5 @@ final class RowCodec {
             values.add(read(in));
         }
         return values;
-    }
-
-    private record Struct(List<@Nullable Object> fields) implements StructLike {
-        @Override
-        public int size() {
-            return fields.size();
-        }
-
-        @Override
-        public <T> @Nullable T get(int position, Class<T> type) {
-            return type.cast(fields.get(position));
-        }
-
-        @Override
-        public <T> void set(int position, T value) {
-            fields.set(position, value);
-        }
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A tenant's file, which may hold anything. It gives exactly the rows that were committed, in Iceberg's internal types
  * but with strings as bytes, or throws {@link UnreadableFileException}, perhaps after some of them.
  */
-public final class RowFile {
+public final class RowFile implements RowSource {
     private static final int HEAD_BYTES = 64 << 10;
 
     /** What the files of one job share. */
@@ -48,11 +49,13 @@ public final class RowFile {
                 : UnsafeByteOperations.unsafeWrap(fetch(0, (int) Math.min(HEAD_BYTES, sizeBytes)));
     }
 
+    @Override
     public FileEntry entry() {
         return entry;
     }
 
-    /** Passes each row and its position. A row that {@code each} throws on also makes the file unreadable. */
+    /** A row that {@code each} throws on also makes the file unreadable. */
+    @Override
     public void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
         Receiver receiver = new Receiver(each);
         var _ = context.readers()
@@ -67,11 +70,8 @@ public final class RowFile {
         }
     }
 
-    /**
-     * The columns that this equality delete file matches on. They come from the file, because the table may have dropped
-     * them, and in their widest types, so that data files from before and after a widening both read as them.
-     */
-    public Schema equalityColumns() {
+    @Override
+    public Schema keyColumns() {
         return SchemaParser.fromJson(context.readers()
                 .read(context.layout(), request(Reading.EQUALITY_COLUMNS), new Receiver((_, _) -> {}))
                 .getColumnsJson());

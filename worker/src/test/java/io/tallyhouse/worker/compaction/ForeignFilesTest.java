@@ -34,10 +34,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.Record;
-import org.apache.iceberg.mapping.MappingUtil;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
@@ -88,21 +85,15 @@ class ForeignFilesTest {
     }
 
     @Test
-    void mergesFilesWithoutFieldIdsOnlyOnceThereIsANameMapping() throws Exception {
+    void mergesFilesWithoutFieldIdsByTheirNames() throws Exception {
         byte[] file = duckDb("SELECT tags, seen, region, id FROM (" + ROWS + ")", "COMPRESSION snappy");
         for (int copy = 0; copy < 4; copy++) {
             table.append(table.writer.bytes(file, 10));
         }
         settle();
-        assertThat(table.head().getSnapshotId()).isEqualTo(4);
-
-        String mapping = NameMappingParser.toJson(MappingUtil.create(SCHEMA));
-        table.alter(definition -> definition.putProperties(TableProperties.DEFAULT_NAME_MAPPING, mapping));
-        table.append(table.writer.bytes(file, 10));
-        settle();
 
         assertThat(table.dataFiles()).hasSize(1);
-        assertThat(table.rows()).containsExactlyInAnyOrderElementsOf(duckDbRows(5));
+        assertThat(table.rows()).containsExactlyInAnyOrderElementsOf(duckDbRows(4));
     }
 
     @Test
@@ -256,18 +247,18 @@ class ForeignFilesTest {
     }
 
     @Test
-    void keepsRowsThatDisagreeWithTheirPartitionButNotFilesThatLackItsColumn() {
+    void keepsRowsThatDisagreeWithTheirPartitionAndFillsItInWhereAFileLacksIt() {
         table.partitionBy("region");
         FileEntry first = table.append(List.of(table.row(0L, "eu"), table.row(1L, "us")));
         table.appendEach(2, 6);
         Schema idOnly = SCHEMA.select("id");
-        FileEntry lacking = table.append(StockWriter.inPartitionOf(
+        table.append(StockWriter.inPartitionOf(
                 first, table.writer.parquet(idOnly, List.of(TestTable.record(idOnly.asStruct(), 6L)))));
         settle();
 
-        assertThat(table.livePaths()).hasSize(2).contains(lacking.getPath());
+        assertThat(table.livePaths()).hasSize(1);
         assertThat(table.dataFiles()).allMatch(file -> file.getPartition().equals(first.getPartition()));
-        assertThat(table.rows()).hasSize(7).contains(table.row(1L, "us"));
+        assertThat(table.rows()).hasSize(7).contains(table.row(1L, "us"), table.row(6L, "eu"));
     }
 
     private void settle() {

@@ -2,6 +2,7 @@ package io.tallyhouse.worker.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.worker.StockReader.Row;
@@ -122,7 +123,7 @@ class RandomEditsTest {
         List<Row> victims = rows.stream()
                 .filter(row -> referenced
                         ? row.file().equals(first.file())
-                        : PartitionFiles.partitionOf(row.file()).equals(PartitionFiles.partitionOf(first.file())))
+                        : DeleteScope.partitionOf(row.file()).equals(DeleteScope.partitionOf(first.file())))
                 .filter(row -> row.id() == first.id() || random.nextInt(20) == 0)
                 .toList();
         table.delete(table.writer.positionDeletes(victims, referenced));

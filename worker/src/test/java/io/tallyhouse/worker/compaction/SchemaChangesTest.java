@@ -7,6 +7,7 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -226,16 +227,13 @@ class SchemaChangesTest {
             table.append(List.of(table.row(id, id % 2 == 0 ? "us" : null)));
         }
         var partitions = table.dataFiles().stream()
-                .map(PartitionFiles::partitionOf)
+                .map(DeleteScope::partitionOf)
                 .distinct()
                 .toList();
         List<Record> rows = table.rows();
         settle(table);
 
-        assertThat(table.dataFiles())
-                .map(PartitionFiles::partitionOf)
-                .hasSize(3)
-                .isEqualTo(partitions);
+        assertThat(table.dataFiles()).map(DeleteScope::partitionOf).hasSize(3).isEqualTo(partitions);
         assertThat(table.rows()).containsExactlyInAnyOrderElementsOf(rows);
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
 import io.tallyhouse.data.columns.StoredColumn;
+import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,15 +12,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a query over files of several layouts: one reading of each layout's files, all giving the same columns. */
 final class FileQuery {
     private final List<BiFunction<Projection, List<TableFile>, String>> columns = new ArrayList<>();
+
+    private final IntFunction<@Nullable Type> types;
+
+    /** @param types by field id, null for a column that is not read */
+    FileQuery(IntFunction<@Nullable Type> types) {
+        this.types = types;
+    }
 
     FileQuery column(String name, Function<Projection, String> expression) {
         columns.add((projection, _) -> expression.apply(projection) + " AS " + name);
@@ -49,20 +59,17 @@ final class FileQuery {
     }
 
     /** A file need not store the columns that its partition gives. */
-    private static Projection projection(TableFile file, StoredColumn layout) {
+    private Projection projection(TableFile file, StoredColumn layout) {
         Projection projection = new Projection(layout, new HashMap<>());
         List<PartitionField> fields = file.listed().spec().fields();
         for (int position = 0; position < fields.size(); position++) {
             PartitionField field = fields.get(position);
-            Object value = file.listed().file().partition().get(position, Object.class);
-            if (value != null && field.transform().isIdentity() && !projection.has(field.sourceId())) {
-                Type type = file.listed()
-                        .spec()
-                        .partitionType()
-                        .fields()
-                        .get(position)
-                        .type();
-                projection.constants().put(field.sourceId(), literal(type, value));
+            Type type = types.apply(field.sourceId());
+            if (type != null && field.transform().isIdentity() && !projection.has(field.sourceId())) {
+                Object value = Partitions.value(file.listed().entry().getPartition(), position, type);
+                if (value != null) {
+                    projection.constants().put(field.sourceId(), literal(type, value));
+                }
             }
         }
         return projection;

@@ -1,10 +1,18 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.FluentIterable;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.deletes.DeletedPositions;
+import io.tallyhouse.data.deletes.KeyColumns;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,8 +25,8 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileContent;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -29,9 +37,7 @@ public final class ReadQuery {
 
     public static final String ROW = Sql.name("#row");
 
-    private static final Schema POSITIONS =
-            new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
-    private static final TableColumns POSITION_COLUMNS = TableColumns.of(POSITIONS);
+    private static final TableColumns POSITION_COLUMNS = TableColumns.of(DeletedPositions.COLUMNS);
 
     private record Equality(List<Integer> ids, boolean isGlobal) {}
 
@@ -39,7 +45,7 @@ public final class ReadQuery {
     private final boolean withPlaces;
     private final Map<UUID, StoredColumn> layouts;
     private final Map<StoredColumn, StoredColumn> withIds = new HashMap<>();
-    private final Map<List<Object>, Integer> partitionNumbers = new HashMap<>();
+    private final Map<PartitionId, Integer> partitionNumbers = new HashMap<>();
 
     private ReadQuery(PinnedTable table, boolean withPlaces, Map<UUID, StoredColumn> layouts) {
         this.table = table;
@@ -92,18 +98,20 @@ public final class ReadQuery {
             } else if (content == FileContent.EQUALITY_DELETES) {
                 Equality kind = new Equality(
                         file.listed().file().equalityFieldIds(),
-                        file.listed().spec().isUnpartitioned());
+                        DeleteScope.isTableWide(file.listed().entry()));
                 equalities.computeIfAbsent(kind, _ -> new ArrayList<>()).add(file);
             }
         }
         List<Types.NestedField> columns = table.schema().columns();
-        FileQuery rows = equalities.isEmpty() ? new FileQuery() : ordered();
+        Map<Integer, Type> keyTypes = keyTypes(equalities);
+        FileQuery rows =
+                new FileQuery(id -> keyTypes.getOrDefault(id, table.schema().findType(id)));
+        if (!equalities.isEmpty()) {
+            ordered(rows);
+        }
         columns.forEach(column ->
                 rows.column("column" + column.fieldId(), from -> from.field(column.fieldId(), column.type())));
-        equalities.keySet().stream()
-                .flatMap(kind -> kind.ids().stream())
-                .distinct()
-                .forEach(id -> key(rows, id));
+        keyTypes.forEach((id, type) -> rows.column("key" + id, from -> comparable(from.field(id, type), type)));
         if (withPlaces || !positions.isEmpty()) {
             rows.perFile("file_id", "UUID", TableFile::id).column("place", _ -> "file_row_number");
         }
@@ -117,13 +125,13 @@ public final class ReadQuery {
         if (!positions.isEmpty()) {
             sql.append(withoutPositions(positions, data));
         }
-        equalities.forEach((kind, files) -> sql.append(withoutEqual(kind, files, "equal" + sql.length())));
+        equalities.forEach((kind, files) -> sql.append(withoutEqual(kind, files, keyTypes, "equal" + sql.length())));
         return sql.toString();
     }
 
     private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
-        FileQuery positions = ordered();
-        POSITIONS
+        FileQuery positions = ordered(new FileQuery(_ -> null));
+        DeletedPositions.COLUMNS
                 .columns()
                 .forEach(column -> positions.column(
                         column.name(),
@@ -140,13 +148,12 @@ public final class ReadQuery {
                         Sql.list(data, described));
     }
 
-    private String withoutEqual(Equality kind, List<TableFile> deletes, String alias) {
-        FileQuery keys = ordered();
+    private String withoutEqual(Equality kind, List<TableFile> deletes, Map<Integer, Type> keyTypes, String alias) {
+        FileQuery keys = ordered(new FileQuery(_ -> null));
         StringBuilder matches = new StringBuilder("%s.ordinal > data.ordinal".formatted(alias));
         for (int id : kind.ids()) {
-            keys.column(
-                    "key" + id,
-                    from -> required(from, id).field(id, table.schema().findType(id)));
+            Type type = Objects.requireNonNull(keyTypes.get(id));
+            keys.column("key" + id, from -> comparable(required(from, id).field(id, type), type));
             matches.append(" AND %s.key%d IS NOT DISTINCT FROM data.key%d".formatted(alias, id, id));
         }
         if (!kind.isGlobal()) {
@@ -155,14 +162,40 @@ public final class ReadQuery {
         return " ANTI JOIN (%s) AS %s ON %s".formatted(keys.over(deletes, this::layout), alias, matches);
     }
 
-    private void key(FileQuery rows, int id) {
-        rows.column("key" + id, from -> from.field(id, table.schema().findType(id)));
+    /** The table may have forgotten a dropped column's type, so that comes from a delete file. */
+    private Map<Integer, Type> keyTypes(Map<Equality, List<TableFile>> equalities) {
+        Map<Integer, Type> types = new LinkedHashMap<>();
+        equalities.forEach((kind, files) -> {
+            for (int id : kind.ids()) {
+                Type present = table.schema().findType(id);
+                types.computeIfAbsent(id, _ -> present != null ? present : droppedType(id, files.getFirst()));
+            }
+        });
+        return types;
+    }
+
+    private Type droppedType(int id, TableFile delete) {
+        StoredColumn stored =
+                FluentIterable.from(Traverser.forTree(StoredColumn::children).depthFirstPreOrder(layout(delete)))
+                        .stream()
+                        .filter(column -> Objects.equals(column.id(), id)
+                                && column.children().isEmpty())
+                        .findFirst()
+                        .orElseThrow(() -> lacking(id));
+        return KeyColumns.ofDropped(
+                new SqlTypes().field(stored.name(), stored.type()).type());
+    }
+
+    /** SQL takes the two zeros for equal, and a key does not. A NaN's sign counts in neither. */
+    private static String comparable(String key, Type type) {
+        return type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE
+                ? "CASE WHEN isnan(%1$s) THEN 'nan' ELSE CAST(%1$s AS VARCHAR) END".formatted(key)
+                : key;
     }
 
     /** A delete reaches a row only from the same partition, and from a later commit. */
-    private FileQuery ordered() {
-        return new FileQuery()
-                .perFile("ordinal", "BIGINT", TableFile::sequence)
+    private FileQuery ordered(FileQuery query) {
+        return query.perFile("ordinal", "BIGINT", TableFile::sequence)
                 .perFile("part", "INTEGER", this::partitionNumber);
     }
 
@@ -179,9 +212,13 @@ public final class ReadQuery {
     }
 
     private static Projection required(Projection deletes, int id) {
-        if (!deletes.has(id) && !deletes.constants().containsKey(id)) {
-            throw Failure.UNSUPPORTED.because("a delete file lacks the field %d that it deletes by".formatted(id));
+        if (!deletes.has(id)) {
+            throw lacking(id);
         }
         return deletes;
+    }
+
+    private static RequestException lacking(int id) {
+        return Failure.UNSUPPORTED.because("a delete file lacks the field %d that it deletes by".formatted(id));
     }
 }

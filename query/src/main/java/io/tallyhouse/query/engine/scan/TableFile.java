@@ -4,27 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.tallyhouse.client.ListedFile;
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Types;
 
 /**
  * A data or delete file of a snapshot, without its statistics.
  *
  * @param id names its content, in the cache and in SQL
- * @param partition equal for the files of one partition
  */
-public record TableFile(ListedFile listed, UUID id, List<Object> partition) {
+public record TableFile(ListedFile listed, UUID id) {
     static TableFile of(ListedFile listed) {
-        ContentFile<?> file = (ContentFile<?>) listed.file().copyWithoutStats();
+        ContentFile<?> file = listed.file();
         if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
             throw Failure.UNSUPPORTED.because("SQL reads only plain Parquet, and this is not: " + file.location());
         }
@@ -37,10 +33,11 @@ public record TableFile(ListedFile listed, UUID id, List<Object> partition) {
                 .putString(file.location(), UTF_8)
                 .hash()
                 .asBytes());
-        return new TableFile(
-                new ListedFile(file, listed.spec(), listed.dataSequenceNumber()),
-                new UUID(hash.getLong(), hash.getLong()),
-                partitionOf(listed));
+        return new TableFile(listed.withoutStatistics(), new UUID(hash.getLong(), hash.getLong()));
+    }
+
+    PartitionId partition() {
+        return DeleteScope.partitionOf(listed.entry());
     }
 
     public String location() {
@@ -58,19 +55,5 @@ public record TableFile(ListedFile listed, UUID id, List<Object> partition) {
     /** Where the child finds it. */
     String input() {
         return Sandbox.INPUTS + "/" + id;
-    }
-
-    private static List<Object> partitionOf(ListedFile listed) {
-        List<Object> key = new ArrayList<>(List.of(listed.spec().specId()));
-        List<Types.NestedField> fields = listed.spec().partitionType().fields();
-        StructLike values = listed.file().partition();
-        for (int position = 0; position < fields.size(); position++) {
-            Object value = values.get(position, Object.class);
-            key.add(
-                    value == null
-                            ? ""
-                            : Conversions.toByteBuffer(fields.get(position).type(), value));
-        }
-        return key;
     }
 }

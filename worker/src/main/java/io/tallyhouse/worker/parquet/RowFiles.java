@@ -15,7 +15,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Opens one table's Parquet files, for one job on one thread. */
-public final class RowReader {
+public final class RowFiles {
     private static final int FILES_AT_ONCE = 32;
 
     private final ObjectStore store;
@@ -23,8 +23,7 @@ public final class RowReader {
     private final RowFile.Context context;
 
     /** @param keepAlive is called every few milliseconds of reading */
-    public RowReader(
-            ObjectStore store, TableId table, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {
+    public RowFiles(ObjectStore store, TableId table, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {
         this.table = table;
         this.context = new RowFile.Context(layout, readers, keepAlive);
         this.store = store;

@@ -1,24 +1,23 @@
-package io.tallyhouse.worker.parquet;
+package io.tallyhouse.data.parquet;
 
-import io.tallyhouse.model.store.RangedInputStream;
+import io.tallyhouse.model.catalog.FileEntry;
 import java.io.IOException;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.SeekableInputStream;
 
-/** A file that is fetched in ranges, for Parquet's reader. */
-record ParquetInput(String path, long sizeBytes, RangedInputStream.Ranges ranges) implements InputFile {
+/** Iceberg's kind of stream, as Parquet's reader wants it. */
+record ParquetInput(FileEntry entry, org.apache.iceberg.io.SeekableInputStream stream) implements InputFile {
     @Override
     public long getLength() {
-        return sizeBytes;
+        return entry.getSizeBytes();
     }
 
     @Override
     public SeekableInputStream newStream() {
-        RangedInputStream stream = new RangedInputStream(path, sizeBytes, ranges);
         return new DelegatingSeekableInputStream(stream) {
             @Override
-            public long getPos() {
+            public long getPos() throws IOException {
                 return stream.getPos();
             }
 
@@ -31,6 +30,6 @@ record ParquetInput(String path, long sizeBytes, RangedInputStream.Ranges ranges
 
     @Override
     public String toString() {
-        return path;
+        return entry.getPath();
     }
 }

@@ -1,4 +1,4 @@
-package io.tallyhouse.worker.parquet;
+package io.tallyhouse.data.parquet;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
@@ -54,4 +54,9 @@ final class PageCodecs implements CompressionCodecFactory {
     /** Called as each file is closed. */
     @Override
     public void release() {}
+
+    void close() {
+        stock.release();
+        zstd.close();
+    }
 }

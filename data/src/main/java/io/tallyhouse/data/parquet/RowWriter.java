@@ -1,4 +1,4 @@
-package io.tallyhouse.worker.parquet;
+package io.tallyhouse.data.parquet;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
@@ -19,14 +19,15 @@ import org.apache.iceberg.parquet.Parquet;
 import org.apache.parquet.hadoop.ParquetOutputFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Writes rows as a {@link RowFile} gives them, with field ids and statistics. One that is never finished stores nothing. */
+/** Writes rows as a {@link ParquetFile} gives them, with field ids and statistics. One that is never finished stores nothing. */
 public final class RowWriter {
-    /** Ours and not the table's, since they bound a worker's memory. */
+    /** Ours and not the table's, since they bound the writer's memory. */
     private static final Map<String, String> PROPERTIES = Map.of(
             TableProperties.PARQUET_COMPRESSION, "zstd",
-            TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(32 << 20),
             TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "10",
             TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "32");
+
+    private static final int ROW_GROUP_BYTES = 32 << 20;
 
     /** Below this, a dictionary for each column costs much to set up and saves little that compression does not. */
     private static final long FEWEST_ROWS_FOR_DICTIONARIES = 2048;
@@ -42,12 +43,13 @@ public final class RowWriter {
     private final OutputFile file;
     private final FileAppender<StructLike> appender;
 
-    public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics) {
-        this(file, schema, statistics, Long.MAX_VALUE);
-    }
-
     /** @param expectedRows only chooses the encoding */
     public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics, long expectedRows) {
+        this(file, schema, statistics, expectedRows, ROW_GROUP_BYTES);
+    }
+
+    /** @param rowGroupBytes about as much as it holds in memory */
+    public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics, long expectedRows, int rowGroupBytes) {
         this.file = file;
         Thread thread = Thread.currentThread();
         ClassLoader usual = thread.getContextClassLoader();
@@ -56,6 +58,7 @@ public final class RowWriter {
             this.appender = Parquet.write(file)
                     .schema(schema)
                     .setAll(PROPERTIES)
+                    .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(rowGroupBytes))
                     .set(
                             ParquetOutputFormat.ENABLE_DICTIONARY,
                             Boolean.toString(expectedRows >= FEWEST_ROWS_FOR_DICTIONARIES))
@@ -84,6 +87,11 @@ public final class RowWriter {
         } catch (UncheckedIOException problem) {
             throw unavailable(problem);
         }
+    }
+
+    /** An estimate, until it is finished. */
+    public long sizeBytes() {
+        return appender.length();
     }
 
     /** Stores the file, unless it has no rows. Returns it for its length and statistics. */

@@ -1,4 +1,4 @@
-package io.tallyhouse.worker.parquet;
+package io.tallyhouse.data.parquet;
 
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -6,7 +6,7 @@ import java.util.Map;
 import org.apache.iceberg.StructLike;
 import org.jspecify.annotations.Nullable;
 
-/** Roughly what a value that was read from a {@link RowFile} takes on the heap. */
+/** Roughly what a value that was read from a file takes on the heap. */
 public final class HeapBytes {
     private static final long REFERENCE = 8;
     private static final long NUMBER = 32;

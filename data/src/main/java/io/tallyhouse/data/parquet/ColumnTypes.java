@@ -1,7 +1,11 @@
-package io.tallyhouse.worker.parquet;
+package io.tallyhouse.data.parquet;
 
+import java.util.UUID;
+import org.apache.iceberg.parquet.ParquetValueReader;
+import org.apache.iceberg.parquet.ParquetValueReaders;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
@@ -17,9 +21,31 @@ import org.jspecify.annotations.Nullable;
  * nanoseconds for microseconds, and unsigned integers for signed ones.
  */
 final class ColumnTypes {
+    private static final int UUID_BYTES = 16;
+
     private ColumnTypes() {}
 
-    /** Strings must have been made {@link RawStrings raw} on both sides. */
+    /** Strings are read as bytes. */
+    static ParquetValueReader<?> reader(ColumnDescriptor column, Type type) {
+        PrimitiveTypeName physical = column.getPrimitiveType().getPrimitiveTypeName();
+        return switch (type.typeId()) {
+            case LONG ->
+                physical == PrimitiveTypeName.INT32
+                        ? ParquetValueReaders.intsAsLongs(column)
+                        : ParquetValueReaders.unboxed(column);
+            case DOUBLE ->
+                physical == PrimitiveTypeName.FLOAT
+                        ? ParquetValueReaders.floatsAsDoubles(column)
+                        : ParquetValueReaders.unboxed(column);
+            case TIME -> ParquetValueReaders.times(column);
+            case TIMESTAMP -> ParquetValueReaders.timestamps(column);
+            case DECIMAL -> ParquetValueReaders.bigDecimals(column);
+            case UUID -> ParquetValueReaders.uuids(column);
+            case STRING, BINARY, FIXED -> ParquetValueReaders.byteBuffers(column);
+            default -> ParquetValueReaders.unboxed(column);
+        };
+    }
+
     static boolean readsExactly(PrimitiveType column, Type type) {
         PrimitiveTypeName physical = column.getPrimitiveTypeName();
         LogicalTypeAnnotation logical = column.getLogicalTypeAnnotation();
@@ -34,29 +60,29 @@ final class ColumnTypes {
             case Types.TimeType _ ->
                 logical instanceof TimeLogicalTypeAnnotation time && time.getUnit() != TimeUnit.NANOS;
             case Types.TimestampType _ ->
-                logical instanceof TimestampLogicalTypeAnnotation time && time.getUnit() != TimeUnit.NANOS;
+                physical == PrimitiveTypeName.INT96
+                        || (logical instanceof TimestampLogicalTypeAnnotation time && time.getUnit() != TimeUnit.NANOS);
             case Types.DecimalType decimal ->
                 logical instanceof DecimalLogicalTypeAnnotation stored
                         && stored.getScale() == decimal.scale()
                         && stored.getPrecision() <= decimal.precision();
-            case Types.UUIDType _ -> LogicalTypeAnnotation.uuidType().equals(logical);
-            case Types.FixedType fixed ->
-                physical == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY
-                        && logical == null
-                        && column.getTypeLength() == fixed.length();
-            case Types.BinaryType _ -> physical == PrimitiveTypeName.BINARY && logical == null;
+            case Types.UUIDType _ -> isFixed(column, UUID_BYTES);
+            case Types.FixedType fixed -> isFixed(column, fixed.length());
+            case Types.StringType _, Types.BinaryType _ -> isBytes(column);
             default -> false;
         };
     }
 
-    /** The type that a column of this type can be widened to, and no further. */
-    static Type widest(Type type) {
-        return switch (type) {
-            case Types.IntegerType _ -> Types.LongType.get();
-            case Types.FloatType _ -> Types.DoubleType.get();
-            case Types.DecimalType decimal -> Types.DecimalType.of(38, decimal.scale());
-            default -> type;
-        };
+    static boolean isBytes(PrimitiveType column) {
+        return column.getPrimitiveTypeName() == PrimitiveTypeName.BINARY
+                && !(column.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation);
+    }
+
+    private static boolean isFixed(PrimitiveType column, int length) {
+        LogicalTypeAnnotation logical = column.getLogicalTypeAnnotation();
+        return column.getPrimitiveTypeName() == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY
+                && (logical == null || logical.equals(LogicalTypeAnnotation.uuidType()))
+                && column.getTypeLength() == length;
     }
 
     private static boolean isInteger(@Nullable LogicalTypeAnnotation logical) {

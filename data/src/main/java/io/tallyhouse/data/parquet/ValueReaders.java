@@ -1,0 +1,64 @@
+package io.tallyhouse.data.parquet;
+
+import java.util.Arrays;
+import java.util.List;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.parquet.ParquetValueReader;
+import org.apache.iceberg.parquet.ParquetValueReaders;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/** The readers of values that Iceberg lacks. */
+final class ValueReaders {
+    private ValueReaders() {}
+
+    static final class Structs extends ParquetValueReaders.StructReader<StructLike, @Nullable Object[]> {
+        private final @Nullable Object[] constants;
+
+        /** @param constants for each field, its value where its reader gives null. Any further reader only gives null */
+        Structs(List<ParquetValueReader<?>> readers, @Nullable Object[] constants) {
+            super(readers);
+            this.constants = constants;
+        }
+
+        @Override
+        protected @Nullable Object[] newStructData(StructLike reuse) {
+            return constants.clone();
+        }
+
+        @Override
+        protected @Nullable Object getField(@Nullable Object[] struct, int position) {
+            return null;
+        }
+
+        @Override
+        protected void set(@Nullable Object[] struct, int position, @Nullable Object value) {
+            if (value != null) {
+                struct[position] = value;
+            }
+        }
+
+        @Override
+        protected StructLike buildStruct(@Nullable Object[] struct) {
+            return new Struct(Arrays.asList(struct));
+        }
+    }
+
+    /** Steps over a column's values in one struct, and gives null. */
+    static final class Presence extends ParquetValueReaders.PrimitiveReader<@Nullable Object> {
+        private final int structRepetitionLevel;
+
+        Presence(ColumnDescriptor column, int structRepetitionLevel) {
+            super(column);
+            this.structRepetitionLevel = structRepetitionLevel;
+        }
+
+        @Override
+        public @Nullable Object read(@Nullable Object reuse) {
+            do {
+                column.nextNull();
+            } while (column.hasNext() && column.currentRepetitionLevel() > structRepetitionLevel);
+            return null;
+        }
+    }
+}
