@@ -10,6 +10,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Another failure could stop its shards."
           runbook: runbook.md#a-node-is-down
 
+      - alert: TallyhousePartsStopped
+        expr: tallyhouse_parts_stopped{job="tallyhouse"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped shards or a stopped store. `tallyhouse status` says why."
+          runbook: runbook.md#a-part-is-stopped
+
       - alert: TallyhouseReplicasWaiting
         expr: replication_groups_waiting{job="tallyhouse"} > 0 or store_recovering{job="tallyhouse"} > 0
         for: 15m

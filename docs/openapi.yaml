@@ -1315,6 +1315,36 @@ paths:
       responses:
         '204': {description: It waits for no peer}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/rebuild:
+    get:
+      tags: [admin]
+      summary: Show how each stopped part would go on from the best copy left. It changes nothing
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: The plan, which is empty if no part is stopped
+          content: {application/json: {schema: {$ref: '#/components/schemas/Rebuild'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [admin]
+      summary: Rebuild stopped parts. Acknowledged writes can be lost, and drops and revocations undone
+      security: [{operator: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [confirmed-last-write-ms]
+              properties:
+                confirmed-last-write-ms:
+                  description: By part to rebuild, its last-write-ms in the plan. If only an older copy is left by now, the answer is 409
+                  type: object
+                  additionalProperties: {type: integer}
+      responses:
+        '200':
+          description: The parts that were still stopped, and have been rebuilt
+          content: {application/json: {schema: {$ref: '#/components/schemas/Rebuild'}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/shards:
     put:
       tags: [admin]
@@ -1330,7 +1360,7 @@ paths:
   /admin/v1/check:
     get:
       tags: [admin]
-      summary: Audit the next part of the catalog against the store
+      summary: Audit the next part of the catalog against the store. The answer is 409 while a part is stopped
       security: [{operator: []}]
       parameters:
         - $ref: '#/components/parameters/pageToken'
@@ -1352,7 +1382,7 @@ paths:
   /health:
     get:
       tags: [admin]
-      summary: Ask whether this node is ready. If not, the answer is 429
+      summary: Ask whether this node is ready. If not, the answer is 429, and says why any part on it is stopped
       security: []
       responses:
         '200':
@@ -1756,6 +1786,10 @@ components:
         total-files-size: {type: integer}
         total-data-files: {type: integer}
         total-delete-files: {type: integer}
+        skipped-snapshot-ids:
+          description: Present once the catalog has been rebuilt from an older copy. The first and last of each run of ids that no snapshot has
+          type: array
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
         oldest-snapshot-id: {type: integer}
         schema: {$ref: '#/components/schemas/IcebergBody'}
         partition-spec: {$ref: '#/components/schemas/IcebergBody'}
@@ -1977,12 +2011,13 @@ components:
         slowdown: {type: integer, description: What a maintenance backlog divides the limits on commits by}
     Cluster:
       type: object
-      required: [map-version, settled, moving-placement-groups, nodes, root, shards]
+      required: [map-version, settled, moving-placement-groups, stopped, nodes, root, shards]
       additionalProperties: false
       properties:
         map-version: {type: integer}
         settled: {type: boolean, description: 'Nothing is moving or about to, and every node is fit, drained or given up for dead'}
         moving-placement-groups: {type: integer}
+        stopped: {type: array, items: {type: string}, description: 'Why parts do not serve and what to do, in one paragraph for each reason'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         root: {$ref: '#/components/schemas/Group'}
         shards: {type: array, items: {$ref: '#/components/schemas/Group'}}
@@ -2005,6 +2040,22 @@ components:
           description: Sizes and backlogs, by the names of their metrics, and counts of commits. Empty while the node is silent
           type: object
           additionalProperties: {type: number}
+    Rebuild:
+      type: object
+      required: [parts]
+      additionalProperties: false
+      properties:
+        parts:
+          type: array
+          items:
+            type: object
+            required: [part, sources, last-write-ms, unheard]
+            additionalProperties: false
+            properties:
+              part: {type: string, description: '`root`, `shard N` or `store`'}
+              sources: {type: array, items: {type: string}, description: The nodes that have the best copy}
+              last-write-ms: {type: integer, description: Of the newest write in that copy. Later ones are lost}
+              unheard: {type: array, items: {type: string}, description: Nodes that did not answer and may have a better copy}
     NewNode:
       type: object
       required: [id, url, s3-url, peer-address]
@@ -2019,12 +2070,13 @@ components:
         replaces: {type: string, description: A node to remove}
     Group:
       type: object
-      required: [id, leader, replicas, moving-to, healthy, lag-entries, commands-per-second]
+      required: [id, leader, replicas, out, moving-to, healthy, lag-entries, commands-per-second]
       additionalProperties: false
       properties:
         id: {type: integer}
         leader: {type: [string, 'null']}
         replicas: {type: array, items: {type: string}}
+        out: {type: array, items: {type: string}, description: Replicas that have no vote until they are back and have caught up}
         moving-to: {type: array, items: {type: string}, description: Empty unless the group is moving}
         lag-entries:
           description: By follower, how many committed entries it is not known to have

@@ -6,6 +6,7 @@ tests:
     input_series:
       - {series: 'up{job="tallyhouse"}', values: 1x30}
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 25 25 0x28}
+      - {series: 'tallyhouse_parts_stopped{job="tallyhouse"}', values: 25 0x29}
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0 25x29}
       - {series: 'store_disk_full{job="tallyhouse"}', values: 0x30}
       - {series: 'disk_flush_stuck{job="tallyhouse"}', values: 0x30}
@@ -29,6 +30,7 @@ tests:
     input_series:
       - {series: 'up{job="tallyhouse"}', values: 0x30}
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 1x30}
+      - {series: 'tallyhouse_parts_stopped{job="tallyhouse"}', values: 1x30}
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0+10x30}
       - {series: 'store_disk_full{job="tallyhouse"}', values: 1x30}
       - {series: 'disk_flush_stuck{job="tallyhouse"}', values: 1x30}
@@ -44,4 +46,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{value: 11}]
+        exp_samples: [{value: 12}]

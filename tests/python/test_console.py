@@ -362,6 +362,21 @@ def test_the_cluster_page_plots_commits_and_shows_a_silent_node(browser: Browser
     browser.until(lambda: browser.texts(".shards > :not(.good)") == [])
 
 
+def test_the_operator_signs_in_and_sees_why_the_cluster_is_stopped(browser: Browser, cluster: Cluster) -> None:
+    paused = [node.pid for node in cluster.nodes[1:]]
+    for pid in paused:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        as_operator(browser, cluster)
+        browser.sees("is stopped", ".problem")
+    finally:
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+    browser.until(lambda: browser.texts(".problem") == [])
+    browser.sees("3 of 3", "dd")
+    browser.until(lambda: browser.texts(".shards > :not(.good)") == [])
+
+
 def test_p99_covers_all_nodes_and_ignores_one_that_restarted(browser: Browser, cluster: Cluster) -> None:
     def node(name: str, uptime_ms: int, within_10_ms: int, within_25_ms: int) -> dict[str, object]:
         counts = {"commits": within_25_ms, "commits.within.ms.10": within_10_ms, "commits.within.ms.25": within_25_ms}

@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 import { bytes, count, duration, rate } from "./format.js";
 import { live } from "./loading.js";
 import { plot } from "./plot.js";
-import { badge, card, column, figures, grid, heading, numeric } from "./widgets.js";
+import { badge, card, column, figures, grid, heading, numeric, problem } from "./widgets.js";
 
 const SILENT_AFTER_SECONDS = 3;
 const TROUBLES = {
@@ -26,10 +26,11 @@ const answers = (node) => node.reachable && node["silent-seconds"] <= SILENT_AFT
 
 export function clusterPage(_, signal) {
   const view = live(2000, signal, async () => {
-    const { nodes, root, shards, settled } = await get("/admin/v1/cluster");
+    const { nodes, root, shards, settled, stopped } = await get("/admin/v1/cluster");
     commits.add(nodes, Date.now());
     const share = (items, test) => `${items.filter(test).length} of ${items.length}`;
     return [
+      stopped.map((message) => problem({ message })),
       figures({
         "Nodes answering": share(nodes, answers),
         "Healthy shards": share(shards, (shard) => shard.healthy),
@@ -86,6 +87,7 @@ function shardTile(shard) {
   const title = [
     `${state}, on ${shard.replicas.join(", ")}`,
     `${count(shard["commands-per-second"])} commands a second, lag ${count(lag(shard))}`,
+    ...(shard.out.length > 0 ? [`${shard.out.join(", ")} out until caught up`] : []),
     ...(shard["moving-to"].length > 0 ? [`moving to ${shard["moving-to"].join(", ")}`] : []),
   ].join("\n");
   return h(`div.${tone}`, { title }, h("strong", shard.id || "root"), h("small", shard.healthy ? shard.leader : state));

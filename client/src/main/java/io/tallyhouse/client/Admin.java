@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class Admin {
     private static final Route ADMIN = Route.ROOT.to("admin", "v1");
     private static final Route TENANTS = ADMIN.to("tenants");
     private static final Route NODES = ADMIN.to("nodes");
+    private static final Duration REBUILD_TIME = Duration.ofMinutes(2);
     private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
 
     public record TenantStatus(String name, String state) {}
@@ -185,6 +187,35 @@ public final class Admin {
     /** Promises that the node's disk is no old copy. If it is one, acknowledged writes can be lost. */
     public void vouchFor(String id) {
         rest.send("POST", NODES.to(id, "vouch"), null, Resend.FREELY);
+    }
+
+    /**
+     * How a stopped part would go on from the best copy that is left.
+     *
+     * @param sources the nodes that have that copy
+     * @param lastWriteMs of the newest write in it; any that was acknowledged later is lost
+     * @param unheard nodes that did not answer, and may hold a better copy
+     */
+    public record PartRebuild(String part, List<String> sources, long lastWriteMs, List<String> unheard) {}
+
+    /** Changes nothing. It is empty if no part is stopped. */
+    public List<PartRebuild> planRebuild() {
+        return parts(rest.allowing(REBUILD_TIME).get(ADMIN.to("rebuild")));
+    }
+
+    /** Carries out a plan, which can lose acknowledged writes. Returns the parts that were still stopped. */
+    public List<PartRebuild> rebuild(List<PartRebuild> plan) {
+        Map<String, Long> lastWrites =
+                plan.stream().collect(Collectors.toMap(PartRebuild::part, PartRebuild::lastWriteMs));
+        return parts(rest.allowing(REBUILD_TIME)
+                .send("POST", ADMIN.to("rebuild"), Map.of("confirmed-last-write-ms", lastWrites), Resend.FREELY));
+    }
+
+    private static List<PartRebuild> parts(JsonNode reply) {
+        return reply.required("parts")
+                .valueStream()
+                .map(part -> Json.as(PartRebuild.class, part))
+                .toList();
     }
 
     /** Adds shards until there are this many. */

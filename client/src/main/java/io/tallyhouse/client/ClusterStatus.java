@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * The cluster's nodes and shards, as the node that answered sees them.
  *
  * @param settled nothing is moving or about to, and every node is fit, drained or given up for dead
+ * @param stopped why parts do not serve and what to do, in one paragraph for each reason
  */
 public record ClusterStatus(
-        boolean settled, int movingPlacementGroups, List<Node> nodes, Shard root, List<Shard> shards) {
+        boolean settled,
+        int movingPlacementGroups,
+        List<Node> nodes,
+        Shard root,
+        List<Shard> shards,
+        List<String> stopped) {
     /**
      * @param state one of active, draining, drained and leaving
      * @param figures sizes and backlogs, by the names of their metrics; none while the node is silent
@@ -34,6 +40,7 @@ public record ClusterStatus(
     /**
      * Nodes are given by id. There is no leader during an election.
      *
+     * @param out replicas that have no vote until they are back and have caught up
      * @param movingTo empty unless the shard is moving
      * @param lagEntries by follower, how many committed entries it is not known to have
      */
@@ -41,6 +48,7 @@ public record ClusterStatus(
             int id,
             @Nullable String leader,
             List<String> replicas,
+            List<String> out,
             List<String> movingTo,
             boolean healthy,
             Map<String, Long> lagEntries,

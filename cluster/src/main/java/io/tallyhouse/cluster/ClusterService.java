@@ -7,6 +7,7 @@ import io.tallyhouse.cluster.wire.Heartbeat;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +82,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         MapKeeper keeper = new MapKeeper(new MapFile(directory.resolve("map")));
         ClusterService service = new ClusterService(keeper, transport, groups, replicas, shardMachines, settings);
         try {
-            service.root.gossip().serve(service::vouch);
+            service.root.gossip().serve(service::vouch, service::ownStoppages);
             new Joining(service.self, configured, service.root, service.reconciler, settings).await();
             service.run(configured.stream()
                     .filter(node -> node.id().equals(service.self))
@@ -118,24 +120,44 @@ public final class ClusterService implements Cluster, AutoCloseable {
     }
 
     public ClusterAdmin admin() {
-        return new Membership(root, conditions);
+        return new Membership(root, conditions, new Rebuilder(keeper, survey.replicas(), this::localParts));
     }
 
     /** Asks every group's leader at once, and blocks until each has answered or timed out. */
     public ClusterStatus status() {
-        return survey.of(keeper.topology());
+        return survey.of(keeper.topology(), this::stoppedAnywhere);
+    }
+
+    /** Why parts are stopped and what to do, by what every node that answers knows. Blocks. */
+    public List<String> stoppedAnywhere() {
+        return Stoppages.explain(root.gossip().fetchStoppages());
+    }
+
+    /** The same for the parts on this node. It never blocks. */
+    public List<String> stoppedHere() {
+        return Stoppages.explain(ownStoppages());
+    }
+
+    public List<Stoppage> ownStoppages() {
+        return Stream.concat(
+                        survey.replicas().stoppages().stream(),
+                        parts.stream().flatMap(local -> local.storeStoppages().stream()))
+                .toList();
     }
 
     /** Passes an operator's word for this node's disk to the store and to each replica. */
     public void vouch() {
-        parts.orElseThrow(() -> Failure.UNAVAILABLE.because(self + " is starting"))
-                .vouch();
+        localParts().vouch();
         reconciler.vouch();
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private LocalParts localParts() {
+        return parts.orElseThrow(() -> Failure.UNAVAILABLE.because(self + " is starting"));
     }
 
     private void run(ClusterNode configured) {
@@ -150,6 +172,8 @@ public final class ClusterService implements Cluster, AutoCloseable {
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
+        StoppageLog log = new StoppageLog();
+        repeat(SLOW_ROUND, () -> log.runRound(stoppedHere()));
         repeat(SLOW_ROUND, () -> announce(configured));
     }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
  * The cluster as one node sees it at one moment, for operators.
  *
  * @param settled nothing is moving or about to, and every node is fit, drained or given up for dead
+ * @param stopped why parts do not serve and what to do, in one paragraph for each reason
  */
 public record ClusterStatus(
         long mapVersion,
@@ -16,7 +17,8 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         GroupStatus root,
         List<GroupStatus> shards,
-        int movingPlacementGroups) {
+        int movingPlacementGroups,
+        List<String> stopped) {
     /**
      * @param reachable from the node that was asked
      * @param drained it is not active, holds nothing and runs no queries
@@ -34,6 +36,7 @@ public record ClusterStatus(
 
     /**
      * @param leader empty if none answered
+     * @param out members that have no vote until they are back and have caught up
      * @param healthy it has a leader, and every replica answers and is nearly caught up
      * @param lagEntries by follower, how many committed entries it is not known to have
      */
@@ -41,6 +44,7 @@ public record ClusterStatus(
             int id,
             Optional<String> leader,
             Assignment replicas,
+            List<String> out,
             boolean healthy,
             Map<String, Long> lagEntries,
             double commandsPerSecond) {}
@@ -48,5 +52,6 @@ public record ClusterStatus(
     public ClusterStatus {
         nodes = List.copyOf(nodes);
         shards = List.copyOf(shards);
+        stopped = List.copyOf(stopped);
     }
 }

@@ -75,14 +75,18 @@ final class Controller {
         Maps.toMap(watched, replicas::status)
                 .forEach((group, answer) -> Futures.await(answer).ifPresent(status -> {
                     List<String> target = now.groups().get(group).target();
-                    if (Set.copyOf(status.voters()).equals(Set.copyOf(target))
-                            && target.containsAll(status.learners())) {
+                    if (hasArrived(status, now.groups().get(group))) {
                         arrived.add(group);
                     } else if (now.groups().get(group).isMoving() || hasStranger(status, target)) {
                         moves.computeIfAbsent(group, _ -> new Move(target, replicas.changeMembers(group, target)));
                     }
                 }));
         return arrived;
+    }
+
+    /** An old member that is out comes back by itself, so a move waits only for its newcomers. */
+    private static boolean hasArrived(Replicas.Status status, Assignment assignment) {
+        return !hasStranger(status, assignment.target()) && assignment.members().containsAll(status.learners());
     }
 
     /** A member that is only replacing its own lost disk does that by itself. */

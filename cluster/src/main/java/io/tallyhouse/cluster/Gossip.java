@@ -8,12 +8,14 @@ import io.tallyhouse.cluster.wire.Echo;
 import io.tallyhouse.cluster.wire.Heartbeat;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 
 /**
  * Calls between nodes. A heartbeat tells how its sender is, and whichever node has the newer map gives it to the other, so maps spread whether or not the root group is up.
@@ -36,7 +38,7 @@ final class Gossip {
         this.threads = threads;
     }
 
-    void serve(Runnable vouch) {
+    void serve(Runnable vouch, Supplier<List<Stoppage>> stoppages) {
         transport.onCall(Service.CLUSTER, (node, bytes) -> {
             ClusterCall call = StoredMaps.parse(ClusterCall.parser(), bytes);
             return switch (call.getKindCase()) {
@@ -44,6 +46,7 @@ final class Gossip {
                 case MAP -> inBackground(() -> keeper.adopt(call.getMap()));
                 case FETCH_MAP ->
                     completedFuture(StoredMaps.toStored(keeper.topology()).toByteString());
+                case FETCH_STOPPAGES -> completedFuture(Stoppages.encode(stoppages.get()));
                 case VOUCH -> inBackground(vouch);
                 case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the cluster call");
             };
@@ -68,11 +71,14 @@ final class Gossip {
 
     /** Adopts the newest map of any node that answers. Blocks. */
     void fetchNewest() {
-        List<CompletableFuture<ByteString>> asked = keeper.topology().nodes().stream()
-                .map(node -> call(node.id(), ClusterCall.newBuilder().setFetchMap(true), TIMEOUT)
-                        .exceptionally(_ -> ByteString.EMPTY))
+        askAll(ClusterCall.newBuilder().setFetchMap(true)).forEach(keeper::adopt);
+    }
+
+    /** What each node that answers knows to be stopped. Blocks. */
+    List<Stoppage> fetchStoppages() {
+        return askAll(ClusterCall.newBuilder().setFetchStoppages(true)).stream()
+                .flatMap(answer -> Stoppages.decode(answer).stream())
                 .toList();
-        asked.forEach(map -> keeper.adopt(Futures.await(map)));
     }
 
     void vouch(String node) {
@@ -103,6 +109,15 @@ final class Gossip {
             echo.setMap(StoredMaps.toStored(own).toByteString());
         }
         return echo.build().toByteString();
+    }
+
+    /** A node that does not answer gives no bytes. */
+    private List<ByteString> askAll(ClusterCall.Builder question) {
+        List<CompletableFuture<ByteString>> asked = keeper.topology().nodes().stream()
+                .filter(node -> !liveness.isSilent(node.id()))
+                .map(node -> call(node.id(), question, TIMEOUT).exceptionally(_ -> ByteString.EMPTY))
+                .toList();
+        return asked.stream().map(Futures::await).toList();
     }
 
     private CompletableFuture<ByteString> call(String node, ClusterCall.Builder call, Duration timeout) {

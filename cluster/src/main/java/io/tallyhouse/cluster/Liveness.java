@@ -32,7 +32,12 @@ final class Liveness {
     }
 
     synchronized boolean isUp(String node) {
-        return latest.containsKey(node) && silence(node).compareTo(UP_WITHIN) <= 0;
+        return latest.containsKey(node) && !isSilent(node);
+    }
+
+    /** A node that has had no time to be heard is neither up nor silent. */
+    synchronized boolean isSilent(String node) {
+        return silence(node).compareTo(UP_WITHIN) > 0;
     }
 
     /** A node that is not up says nothing. */
@@ -42,9 +47,7 @@ final class Liveness {
 
     /** Whether the node, knowing this version of the map, runs no queries; or is down, and so cannot. */
     synchronized boolean isIdle(String node, long version) {
-        return isUp(node)
-                ? of(node).getWork() == 0 && of(node).getMapVersion() >= version
-                : silence(node).compareTo(UP_WITHIN) > 0;
+        return isUp(node) ? of(node).getWork() == 0 && of(node).getMapVersion() >= version : isSilent(node);
     }
 
     synchronized double commandsPerSecond(int group) {

@@ -1,6 +1,11 @@
 package io.tallyhouse.cluster;
 
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.Stoppage;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** What the cluster needs of the rest of this node. Any call may block briefly. */
 public interface LocalParts {
@@ -18,4 +23,12 @@ public interface LocalParts {
 
     /** Takes an operator's word that the disk is no old copy. */
     void vouch();
+
+    /** Why the store does not serve, as this node sees it. It never blocks. */
+    List<Stoppage> storeStoppages();
+
+    /** Empty unless the store is stopped. */
+    CompletableFuture<Optional<RebuildPlan>> planStoreRebuild();
+
+    CompletableFuture<Optional<RebuildPlan>> rebuildStore();
 }

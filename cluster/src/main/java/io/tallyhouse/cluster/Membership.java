@@ -1,14 +1,17 @@
 package io.tallyhouse.cluster;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RebuildPlan;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** Checks an operator's changes against the latest map, and commits them. */
-record Membership(Root root, Conditions conditions) implements ClusterAdmin {
+record Membership(Root root, Conditions conditions, Rebuilder rebuilder) implements ClusterAdmin {
     @Override
     public void add(ClusterNode node, Optional<String> replaces) {
         if (replaces.equals(Optional.of(node.id()))) {
@@ -52,6 +55,16 @@ record Membership(Root root, Conditions conditions) implements ClusterAdmin {
     @Override
     public void vouch(String node) {
         root.gossip().vouch(member(root.keeper().topology(), node).id());
+    }
+
+    @Override
+    public List<RebuildPlan> planRebuild() {
+        return rebuilder.plan();
+    }
+
+    @Override
+    public List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+        return rebuilder.rebuild(accepted);
     }
 
     private static Topology added(Topology before, ClusterNode node) {

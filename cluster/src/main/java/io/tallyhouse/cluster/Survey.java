@@ -11,15 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Gathers the cluster's status. */
 record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner planner) {
     /** Asks every group's leader at once, and blocks until each has answered or timed out. */
-    ClusterStatus of(Topology topology) {
+    ClusterStatus of(Topology topology, Supplier<List<String>> stopped) {
         List<CompletableFuture<GroupStatus>> asked = IntStream.rangeClosed(0, topology.openShards())
                 .mapToObj(group -> replicas.status(group).thenApply(status -> describe(topology, group, status)))
                 .toList();
+        List<String> explanations = stopped.get();
         List<GroupStatus> groups = asked.stream().map(Futures::await).toList();
         return new ClusterStatus(
                 topology.version(),
@@ -29,7 +31,8 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
                 groups.subList(1, groups.size()),
                 (int) topology.placementGroups().stream()
                         .filter(Assignment::isMoving)
-                        .count());
+                        .count(),
+                explanations);
     }
 
     private NodeStatus describe(Topology topology, ClusterNode node) {
@@ -51,6 +54,9 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
                 group,
                 status.map(Replicas.Status::leader),
                 topology.groups().get(group),
+                status.map(Replicas.Status::learners).orElse(List.of()).stream()
+                        .filter(topology.groups().get(group).members()::contains)
+                        .toList(),
                 status.filter(Replicas.Status::healthy).isPresent(),
                 status.map(Replicas.Status::lagEntries).orElse(Map.of()),
                 liveness.commandsPerSecond(group));

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.cluster.wire.ClusterCall;
 import io.tallyhouse.cluster.wire.StoredMap;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.replication.Rows;
@@ -30,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -56,6 +63,47 @@ class ClusterServiceTest {
         @Override
         public ByteString query(ByteString query, LogPosition position, Rows rows) {
             return query;
+        }
+    }
+
+    /** A node that can take more, and whose store never finishes a move. */
+    private static final class FitParts implements LocalParts {
+        @Override
+        public boolean isFit() {
+            return true;
+        }
+
+        @Override
+        public int work() {
+            return 0;
+        }
+
+        @Override
+        public Map<Integer, Long> completePlacementGroups() {
+            return Map.of();
+        }
+
+        @Override
+        public Map<String, Double> figures() {
+            return Map.of();
+        }
+
+        @Override
+        public void vouch() {}
+
+        @Override
+        public List<Stoppage> storeStoppages() {
+            return List.of();
+        }
+
+        @Override
+        public CompletableFuture<Optional<RebuildPlan>> planStoreRebuild() {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+
+        @Override
+        public CompletableFuture<Optional<RebuildPlan>> rebuildStore() {
+            return planStoreRebuild();
         }
     }
 
@@ -103,6 +151,52 @@ class ClusterServiceTest {
                 .ignoreExceptions()
                 .until(() -> replication.get("n5").groups().propose(4, HELLO).join(), HELLO::equals);
         assertThat(clusters.get("n5").status().root().leader()).isEmpty();
+    }
+
+    @Test
+    void aRebuiltRootGroupGoesOnFromTheNewestMapThatANodeHolds() throws Exception {
+        configured = Nodes.numbered(4, 7000);
+        start("n1", "n2", "n3", "n4");
+        await().atMost(PATIENCE).until(() -> clusters.get("n4").status().root().healthy());
+        stop("n3");
+        clusters.get("n4").admin().add(Nodes.node("late", 7000, Set.of(Role.WORKER)), Optional.empty());
+        long lostVersion = clusters.get("n4").map().version();
+        stop("n1", "n2");
+        for (String id : List.of("n1", "n2")) {
+            MoreFiles.deleteRecursively(directory.resolve(id), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        start("n1", "n2", "n3");
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(clusters.get("n4").stoppedAnywhere())
+                        .anyMatch(reason -> reason.contains("root") && reason.contains("empty or old")));
+
+        assertThat(Futures.await(replication.get("n4").replicas().rebuild(Groups.ROOT)))
+                .isPresent();
+
+        await().atMost(PATIENCE).until(() -> clusters.get("n3").map().version() > lostVersion);
+        clusters.get("n3").admin().add(Nodes.node("later", 7000, Set.of(Role.WORKER)), Optional.empty());
+        assertThat(clusters.get("n1").latestMap().nodes())
+                .extracting(ClusterNode::id)
+                .contains("late", "later");
+    }
+
+    @Test
+    void aDeadNodeIsShownAsOutAndCanThenBeReplaced() throws Exception {
+        configured = Nodes.numbered(4, 7000);
+        start("n1", "n2", "n3", "n4");
+        clusters.values().forEach(cluster -> cluster.attach(new FitParts()));
+        await().atMost(PATIENCE).until(() -> clusters.get("n1").status().settled());
+        stop("n2");
+        await().atMost(PATIENCE).until(() -> clusters.get("n1").status().root().out(), List.of("n2")::equals);
+        assertThat(clusters.get("n1").status().stopped()).isEmpty();
+
+        clusters.get("n1").admin().setState("n2", ClusterNode.State.LEAVING);
+
+        await().atMost(PATIENCE).untilAsserted(() -> {
+            ClusterStatus status = clusters.get("n1").status();
+            assertThat(Lists.asList(status.root(), status.shards().toArray(ClusterStatus.GroupStatus[]::new)))
+                    .allMatch(group -> group.healthy() && !group.replicas().has("n2"));
+        });
     }
 
     @Test

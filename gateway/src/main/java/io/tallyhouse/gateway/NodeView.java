@@ -6,6 +6,7 @@ import io.tallyhouse.cluster.ClusterStatus;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.replication.Groups;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
  * What the gateway asks of the node that it runs in.
  *
  * @param ready whether the node should be sent requests
+ * @param stopped why parts on this node do not serve, if any
  * @param clusterStatus may block
  * @param prometheusText the reply to {@code GET /metrics}
  */
@@ -20,6 +22,7 @@ public record NodeView(
         Cluster cluster,
         Groups groups,
         BooleanSupplier ready,
+        Supplier<List<String>> stopped,
         Supplier<ClusterStatus> clusterStatus,
         Supplier<String> prometheusText) {
     /** Tells the client where the table's leader was last known to be, so that its next request can go straight there. */

@@ -10,6 +10,7 @@ import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.gateway.routes.MembershipRoutes;
+import io.tallyhouse.gateway.routes.RebuildRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
@@ -30,7 +31,8 @@ class EveryRouteTest {
             Map.of(),
             (backend, store) -> List.of(
                     new EventRoutes(backend, new NoEvents(backend), Duration.ofHours(1)),
-                    new AuditRoutes(_ -> Map.of()),
+                    new AuditRoutes(_ -> Map.of(), List::of),
+                    new RebuildRoutes(new FixedMembership()),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS))));
     private final TestTenant victim = gateway.tenant("victim");

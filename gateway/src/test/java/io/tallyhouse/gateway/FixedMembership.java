@@ -3,6 +3,10 @@ package io.tallyhouse.gateway;
 import io.tallyhouse.cluster.ClusterAdmin;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RebuildPlan;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Refuses every change, for tests of who may ask. */
@@ -25,6 +29,17 @@ final class FixedMembership implements ClusterAdmin {
     @Override
     public void vouch(String node) {
         refuse();
+    }
+
+    @Override
+    public List<RebuildPlan> planRebuild() {
+        return List.of();
+    }
+
+    @Override
+    public List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+        refuse();
+        return List.of();
     }
 
     private static void refuse() {

@@ -41,9 +41,10 @@ final class OneNodeCluster implements Cluster {
                 true,
                 List.of(new ClusterStatus.NodeStatus(
                         NODE, true, false, Duration.ZERO, 1, 0, Map.of("store.objects", 2.0))),
-                new ClusterStatus.GroupStatus(0, Optional.empty(), replicas, false, Map.of(), 0),
+                new ClusterStatus.GroupStatus(0, Optional.empty(), replicas, List.of(), false, Map.of(), 0),
                 List.of(new ClusterStatus.GroupStatus(
-                        1, Optional.of(NODE.id()), replicas, true, Map.of("other", 3L), 5)),
-                0);
+                        1, Optional.of(NODE.id()), replicas, List.of(), true, Map.of("other", 3L), 5)),
+                0,
+                List.of());
     }
 }

@@ -115,7 +115,7 @@ class TenantRoutesTest extends GatewayTestBase {
 
         assertThat(operator.get("/metrics").response().body()).isEqualTo("up 1\n");
         assertThat(operator.get("/admin/v1/cluster").ok().get("shards"))
-                .isEqualTo(json("[{'id':1,'leader':'memory','replicas':['memory'],'healthy':true,"
+                .isEqualTo(json("[{'id':1,'leader':'memory','replicas':['memory'],'out':[],'healthy':true,"
                         + "'moving-to':[],'lag-entries':{'other':3},'commands-per-second':5}]"));
     }
 }

@@ -91,7 +91,7 @@ public final class TestGateway implements AutoCloseable {
         gateway = Gateway.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 backend,
-                new NodeView(cluster, groups, () -> true, cluster::status, () -> "up 1\n"),
+                new NodeView(cluster, groups, () -> true, List::of, cluster::status, () -> "up 1\n"),
                 new Gateway.Security(SECRET, guard, permits, Tls.NONE),
                 Stream.concat(
                                 Stream.of(new QueryRoutes(

@@ -2,6 +2,7 @@ package io.tallyhouse.node;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Limit;
@@ -30,6 +31,7 @@ import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.gateway.routes.MembershipRoutes;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
+import io.tallyhouse.gateway.routes.RebuildRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
@@ -117,6 +119,8 @@ final class Node implements AutoCloseable {
         }
         StoreService store =
                 own(StoreService.start(directory.part("store"), transport, cluster, settings, clock, metrics));
+        Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
+                .register(metrics);
         serve(cluster, replication.groups(), store, transport, secrets);
         if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
             started.register(this::giveNotice);
@@ -203,14 +207,21 @@ final class Node implements AutoCloseable {
         own(Gateway.start(
                 config.httpListenAddress(),
                 backend,
-                new NodeView(cluster, groups, () -> isReady(cluster, store), cluster::status, metrics::scrape),
+                new NodeView(
+                        cluster,
+                        groups,
+                        () -> isReady(cluster, store),
+                        cluster::stoppedHere,
+                        cluster::status,
+                        metrics::scrape),
                 security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
                         new QueryRoutes(backend, queries, new Paging(config.secret())),
                         new MembershipRoutes(cluster.admin(), this::newMember),
-                        new AuditRoutes(new Audit(catalog, objects, clock)::page)),
+                        new RebuildRoutes(cluster.admin()),
+                        new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
                 settings,
                 metrics));
         sql.startWorker(own(queries), cluster, metrics);

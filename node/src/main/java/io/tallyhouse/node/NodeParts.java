@@ -8,6 +8,8 @@ import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.tallyhouse.cluster.LocalParts;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.StoreSettings;
@@ -15,7 +17,9 @@ import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
@@ -81,6 +85,21 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
     @Override
     public void vouch() {
         store.vouch();
+    }
+
+    @Override
+    public List<Stoppage> storeStoppages() {
+        return store.stoppages();
+    }
+
+    @Override
+    public CompletableFuture<Optional<RebuildPlan>> planStoreRebuild() {
+        return store.planRebuild();
+    }
+
+    @Override
+    public CompletableFuture<Optional<RebuildPlan>> rebuildStore() {
+        return store.rebuild();
     }
 
     private static boolean timesCommits(Meter.Id timer) {

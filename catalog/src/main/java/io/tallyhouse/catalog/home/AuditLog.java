@@ -47,7 +47,9 @@ public final class AuditLog {
                     "The audit log is unavailable, and may lack this: {} by {}",
                     act,
                     Actor.current().name());
-            return work.get();
+            T result = work.get();
+            recordLate(act);
+            return result;
         }
         return finishing(CLUSTER, begun, work);
     }
@@ -67,15 +69,25 @@ public final class AuditLog {
                 listed.getMore() ? Optional.of(Long.toString(entries.getLast().getSequence())) : Optional.empty());
     }
 
+    /** The act may be what brought the log back. */
+    private void recordLate(Act act) {
+        try {
+            write(CLUSTER, entry(AuditEntry.Log.ADMIN, act).setOutcome(AuditRows.DONE));
+        } catch (RequestException stillUnavailable) {
+            LOG.debug("the audit log is still unavailable: {}", stillUnavailable.getMessage());
+        }
+    }
+
     private AuditEntry begin(Tenant tenant, AuditEntry.Log log, Act act) {
-        return write(
-                tenant,
-                AuditEntry.newBuilder()
-                        .setLog(log)
-                        .setAction(act.action())
-                        .setSubject(AuditRows.shortened(act.subject()))
-                        .setDetail(AuditRows.shortened(act.detail()))
-                        .setOutcome("unknown"));
+        return write(tenant, entry(log, act).setOutcome("unknown"));
+    }
+
+    private static AuditEntry.Builder entry(AuditEntry.Log log, Act act) {
+        return AuditEntry.newBuilder()
+                .setLog(log)
+                .setAction(act.action())
+                .setSubject(AuditRows.shortened(act.subject()))
+                .setDetail(AuditRows.shortened(act.detail()));
     }
 
     private <T> T finishing(Tenant tenant, AuditEntry begun, Supplier<T> work) {

@@ -37,6 +37,10 @@ public record NodeRoutes(NodeView node) implements RouteSet {
     }
 
     private Response health() {
+        List<String> stopped = node.stopped().get();
+        if (!stopped.isEmpty()) {
+            throw Failure.UNAVAILABLE.because(String.join("\n", stopped));
+        }
         if (!node.ready().getAsBoolean()) {
             throw Failure.UNAVAILABLE.because("this node is not ready");
         }
@@ -49,6 +53,7 @@ public record NodeRoutes(NodeView node) implements RouteSet {
                 .put("map-version", status.mapVersion())
                 .put("settled", status.settled())
                 .put("moving-placement-groups", status.movingPlacementGroups());
+        reply.set("stopped", Json.tree(status.stopped()));
         reply.putArray("nodes").addAll(Lists.transform(status.nodes(), NodeRoutes::describe));
         reply.set("root", describe(status.root()));
         reply.putArray("shards").addAll(Lists.transform(status.shards(), NodeRoutes::describe));
@@ -84,6 +89,7 @@ public record NodeRoutes(NodeView node) implements RouteSet {
                 .put("healthy", group.healthy())
                 .put("commands-per-second", Math.round(group.commandsPerSecond()));
         described.set("replicas", Json.tree(replicas.members()));
+        described.set("out", Json.tree(group.out()));
         described.set("moving-to", Json.tree(replicas.isMoving() ? replicas.target() : List.of()));
         return described.set("lag-entries", Json.tree(new TreeMap<>(group.lagEntries())));
     }

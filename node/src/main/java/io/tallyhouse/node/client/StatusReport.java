@@ -34,7 +34,8 @@ record StatusReport(ClusterStatus status) {
             List.of("SHARD", "LEADER", "REPLICAS (LAG)", "COMMANDS/S", "STATE");
 
     boolean isWell() {
-        return groups().allMatch(Shard::healthy)
+        return status.stopped().isEmpty()
+                && groups().allMatch(Shard::healthy)
                 && status.nodes().stream()
                         .allMatch(
                                 node -> troubles(node).isEmpty() || node.state().equals("drained"));
@@ -62,6 +63,7 @@ record StatusReport(ClusterStatus status) {
                                 .count(),
                         status.movingPlacementGroups(),
                         status.settled() ? "settled" : "not settled"));
+        status.stopped().forEach(explanation -> lines.addAll(List.of("", explanation)));
         return lines;
     }
 
@@ -93,9 +95,11 @@ record StatusReport(ClusterStatus status) {
 
     private static List<?> row(Shard shard) {
         String replicas = shard.replicas().stream()
-                .map(node -> shard.lagEntries().containsKey(node)
-                        ? "%s (%d)".formatted(node, shard.lagEntries().get(node))
-                        : node)
+                .map(node -> shard.out().contains(node)
+                        ? node + " (out)"
+                        : shard.lagEntries().containsKey(node)
+                                ? "%s (%d)".formatted(node, shard.lagEntries().get(node))
+                                : node)
                 .collect(Collectors.joining(" "));
         String health = shard.healthy() ? "healthy" : shard.leader() == null ? "down" : "degraded";
         return List.of(

@@ -1,0 +1,72 @@
+package io.tallyhouse.cluster;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.Replicas;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rebuilds stopped parts from the best copies that are left. It needs none of them to serve. */
+record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local) {
+    private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
+
+    /** The root, the shards in order, and then the store. */
+    List<RebuildPlan> plan() {
+        List<CompletableFuture<Optional<RebuildPlan>>> asked = new ArrayList<>();
+        groups().forEach(group -> asked.add(replicas.planRebuild(group)));
+        asked.add(local.get().planStoreRebuild());
+        return asked.stream().map(Futures::await).flatMap(Optional::stream).toList();
+    }
+
+    /** A part that fails keeps no other from being rebuilt. */
+    List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+        for (RebuildPlan plan : plan()) {
+            if (plan.lastWrite().isBefore(accepted.getOrDefault(plan.part(), Instant.MIN))) {
+                throw Failure.CONFLICT.because(
+                        "the best copy of %s is now older than in the plan that was confirmed; nothing was rebuilt"
+                                .formatted(plan.part()));
+            }
+        }
+        Map<String, CompletableFuture<Optional<RebuildPlan>>> begun = new LinkedHashMap<>();
+        groups().filter(group -> accepted.containsKey(PartNames.ofGroup(group)))
+                .forEach(group -> begun.put(PartNames.ofGroup(group), replicas.rebuild(group)));
+        if (accepted.containsKey(PartNames.STORE)) {
+            begun.put(PartNames.STORE, local.get().rebuildStore());
+        }
+        List<RebuildPlan> done = new ArrayList<>();
+        Map<String, RequestException> failed = new LinkedHashMap<>();
+        begun.forEach((part, outcome) -> {
+            try {
+                Futures.await(outcome).ifPresent(done::add);
+            } catch (RequestException failure) {
+                failed.put(part, failure);
+            }
+        });
+        if (!done.isEmpty()) {
+            LOG.warn("Rebuilt {} on an operator's word", PartNames.together(Lists.transform(done, RebuildPlan::part)));
+        }
+        if (!failed.isEmpty()) {
+            RequestException first = failed.values().iterator().next();
+            throw Failure.UNKNOWN.because(
+                    "%s could not be rebuilt: %s".formatted(PartNames.together(failed.keySet()), first.getMessage()),
+                    first);
+        }
+        return done;
+    }
+
+    private IntStream groups() {
+        return IntStream.range(0, keeper.topology().groups().size());
+    }
+}

@@ -1,0 +1,188 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tallyhouse.client.Admin.PartRebuild;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.RawHttp;
+import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** node3 misses writes that the other two acknowledge, and then those two lose them. */
+class RebuildIT {
+    private static final TableIdentifier DROPPED = TableIdentifier.of(Events.NAMESPACE, "dropped");
+    private static final int KEPT_COMMITS = 10;
+    private static final int ALL_COMMITS = 60;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(3).with("cluster.shards", 3);
+
+    private TestNode first;
+    private TestNode second;
+    private Tenant tenant;
+    private Table events;
+    private TenantCredentials lostTenant;
+    private Table lostTable;
+    private StorageKeys lostKeys;
+
+    @BeforeEach
+    void acknowledgeWritesThatNode3Misses() throws Exception {
+        first = cluster.node("node1");
+        second = cluster.node("node2");
+        tenant = cluster.client().tenant(cluster.newTenant());
+        events = tenant.createTable(
+                TableIdentifier.of(Events.NAMESPACE, "events"),
+                Events.SCHEMA,
+                PartitionSpec.unpartitioned(),
+                Map.of("compaction.enabled", "false"));
+        tenant.createTable(DROPPED, Events.SCHEMA);
+        LongStream.rangeClosed(1, KEPT_COMMITS).forEach(id -> events.append(Events.rows(id)));
+        for (TestNode node : List.of(first, second)) {
+            node.kill();
+            node.saveDisk();
+            cluster.restartAndSettle();
+        }
+        awaitAllWell();
+
+        cluster.node("node3").kill();
+        LongStream.rangeClosed(KEPT_COMMITS + 1, ALL_COMMITS).forEach(id -> events.append(Events.rows(id)));
+        tenant.dropTable(DROPPED);
+        lostTenant = cluster.newTenant();
+        lostTable = Events.create(tenant, "again");
+        lostKeys = lostTable.storage().keys();
+        first.kill();
+        second.kill();
+    }
+
+    @Test
+    void twoDisksThatAreProvablyOldStopEverythingUntilARebuild() throws Exception {
+        first.rollBackDisk();
+        second.rollBackDisk();
+
+        startAndSeeStopped("each of root, shards 1-3, store");
+        rebuildAndSeeNewIds();
+    }
+
+    @Test
+    void anEmptyDiskAndAnOldOneThatHasRebootedStopEverythingUntilARebuild() throws Exception {
+        first.wipeDisk();
+        second.powerOff();
+        second.rollBackDisk();
+
+        startAndSeeStopped("root, shards 1-3");
+        rebuildAndSeeNewIds();
+    }
+
+    @Test
+    void twoEmptyStoresStopOnlyTheStoreAndAfterARebuildCheckNamesTheLostFiles() throws Exception {
+        for (TestNode node : List.of(first, second)) {
+            MoreFiles.deleteRecursively(node.disk().resolve("store"), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+
+        startAndSeeStopped("store");
+        assertThat(events.head().snapshotId()).isEqualTo(ALL_COMMITS);
+        assertThat(run("rebuild --confirm").lines().getFirst())
+                .startsWith("store: from the copy on")
+                .contains("node3");
+        awaitAllWell();
+
+        Run check = run("check");
+        assertThat(check.exitCode()).isOne();
+        assertThat(check.out().lines().filter(line -> line.contains("missing"))).hasSize(ALL_COMMITS - KEPT_COMMITS);
+        assertThat(events.append(Events.rows(0))).isEqualTo(ALL_COMMITS + 1);
+    }
+
+    private void startAndSeeStopped(String parts) throws Exception {
+        for (TestNode node : cluster.nodes()) {
+            node.start();
+        }
+        await().atMost(TestCluster.PATIENCE).ignoreExceptions().untilAsserted(() -> {
+            for (TestNode node : cluster.nodes()) {
+                HttpResponse<String> health = get(node, "/health");
+                assertThat(health.statusCode()).isEqualTo(429);
+                assertThat(health.body()).contains("is stopped", "tallyhouse rebuild");
+                assertThat(get(node, "/metrics").body()).containsPattern("tallyhouse_parts_stopped [1-9]");
+                assertThat(node.log())
+                        .anyMatch(line -> line.contains("is stopped") && line.contains("tallyhouse rebuild"));
+            }
+            Run status = run("status");
+            assertThat(status.exitCode()).isOne();
+            assertThat(status.out()).contains(parts, "tallyhouse rebuild");
+        });
+        assertThat(run("check").err()).contains(parts, "is stopped");
+
+        Run unconfirmed = run("rebuild");
+        assertThat(unconfirmed.exitCode()).isOne();
+        assertThat(unconfirmed.out()).contains("from the copy on", "may be lost", "revocations", "--confirm");
+        List<PartRebuild> better = cluster.admin().planRebuild().stream()
+                .map(part -> new PartRebuild(part.part(), part.sources(), Long.MAX_VALUE, List.of()))
+                .toList();
+        assertThatThrownBy(() -> cluster.admin().rebuild(better)).hasMessageContaining("nothing was rebuilt");
+        assertThat(cluster.admin().cluster().stopped()).isNotEmpty();
+    }
+
+    private void rebuildAndSeeNewIds() throws Exception {
+        assertThat(run("rebuild --confirm").lines().getLast()).startsWith("Rebuilt");
+        awaitAllWell();
+        assertThat(run("rebuild --confirm").lines()).singleElement().asString().contains("nothing to rebuild");
+
+        assertThat(events.head().snapshotId()).isEqualTo(KEPT_COMMITS);
+        assertThat(tenant.tables(Events.NAMESPACE)).containsExactlyInAnyOrder(DROPPED, events.name());
+        long next = events.append(Events.rows(0));
+        assertThat(next).isGreaterThan(ALL_COMMITS);
+        assertThat(events.snapshots()).hasSize(KEPT_COMMITS + 1);
+        assertThat(events.load().currentSnapshot().parentId()).isEqualTo(KEPT_COMMITS);
+        assertThat(Events.readIds(events))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(0, KEPT_COMMITS).boxed().toList());
+
+        Table again = Events.create(tenant, "again");
+        assertThat(again.uuid()).isNotEqualTo(lostTable.uuid());
+        URI object = first.s3Url().resolve(again.location().replace("s3:/", "") + "/data/x");
+        assertThat(RawHttp.send("PUT", object, lostKeys.sign("PUT", object, Map.of()), "x")
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(tenantId(cluster.admin().createTenant(lostTenant.name()))).isGreaterThan(tenantId(lostTenant));
+
+        assertThat(cluster.admin().auditLog(0)).anyMatch(entry -> entry.action().equals("POST /admin/v1/rebuild"));
+        run("check").lines();
+    }
+
+    private static int tenantId(TenantCredentials tenant) {
+        return Integer.parseInt(tenant.clientId().substring(tenant.clientId().lastIndexOf('-') + 1));
+    }
+
+    private void awaitAllWell() {
+        await().atMost(TestCluster.PATIENCE).untilAsserted(() -> {
+            run("status").lines();
+            assertThat(cluster.admin().cluster().nodes())
+                    .allMatch(node -> node.figures().get("store.copies.wanted") == 0);
+        });
+    }
+
+    private HttpResponse<String> get(TestNode node, String path) throws Exception {
+        return RawHttp.send("GET", node.url().resolve(path), cluster.adminToken(), "");
+    }
+
+    private Run run(String words) {
+        return Run.of(words, "--dir", cluster.directory());
+    }
+}
