@@ -13,6 +13,8 @@ public record Problem(Kind kind, String subject, String detail) {
         ALTERED,
         /** A snapshot's totals are not the sum of its entries. */
         WRONG_TOTALS,
+        /** Readers refuse a file of the current snapshot, since its columns cannot be matched to the table's. */
+        WRONG_COLUMNS,
         /** The store has an object that nothing needs and no sweep is going to take. */
         LEAKED
     }

@@ -2,6 +2,7 @@ package io.tallyhouse.worker.audit;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.TextFormat;
+import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -21,6 +22,7 @@ import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.worker.Pages;
 import io.tallyhouse.worker.PinnedHead;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -94,6 +96,7 @@ record SnapshotAudit(Catalog catalog, ObjectStore store, InstantSource clock, Ta
             List<Optional<StoredObject>> stored = store.statAll(page.stream()
                     .map(file -> TablePaths.key(table, file.getPath()))
                     .toList());
+            List<StoredObject> current = new ArrayList<>();
             for (int index = 0; index < page.size(); index++) {
                 FileEntry file = page.get(index);
                 each.accept(file);
@@ -101,7 +104,11 @@ record SnapshotAudit(Catalog catalog, ObjectStore store, InstantSource clock, Ta
                         ? newestSnapshot
                         : Math.min(newestSnapshot, file.getRemovedSnapshot() - 1);
                 checkFile(file, stored.get(index), holder);
+                if (file.getRemovedSnapshot() == 0 && Footers.hasTableColumns(file)) {
+                    stored.get(index).ifPresent(current::add);
+                }
             }
+            new ColumnAudit(catalog.tables(), store, table, findings).run(current);
         }
     }
 
