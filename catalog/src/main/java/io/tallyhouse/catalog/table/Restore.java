@@ -11,9 +11,12 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
@@ -63,8 +66,8 @@ final class Restore {
     }
 
     CommitResult run(List<RequestKey> keys, Function<Commit, CommitResult> committer) {
-        long pin = pins.pin(table, OptionalLong.of(snapshotId), Comparators.min(LEASE, pins.longestLife()))
-                .getNumber();
+        Pin pinned = pins.pin(table, OptionalLong.of(snapshotId), Comparators.min(LEASE, pins.longestLife()));
+        long pin = pinned.getNumber();
         boolean pausing = false;
         try {
             Stopwatch lastAttempt = Stopwatch.createStarted();
@@ -73,11 +76,12 @@ final class Restore {
                 Duration pause = Comparators.min(
                         LONGEST_PAUSE, lastAttempt.elapsed().multipliedBy(2).plusSeconds(1));
                 lastAttempt.reset().start();
-                catchUp((pausing ? pauseWriters.pause(pause) : tables.head(table)).getSnapshotId());
+                Head now = pausing ? pauseWriters.pause(pause) : tables.head(table);
+                catchUp(now.getSnapshotId());
                 // Without the pin, files of the snapshot might have gone unnoticed.
                 pins.find(table.id(), pin);
                 try {
-                    return committer.apply(commit(keys));
+                    return committer.apply(commit(keys, pinned.getSnapshot(), now));
                 } catch (RequestException refused) {
                     if (refused.failure() != Failure.CONFLICT) {
                         throw refused;
@@ -123,9 +127,16 @@ final class Restore {
         } while (!scan.getPageToken().isEmpty());
     }
 
-    private Commit commit(List<RequestKey> keys) {
-        return Commit.newBuilder()
-                .setBaseSnapshotId(head)
+    private Commit commit(List<RequestKey> keys, Snapshot restored, Head now) {
+        Commit.Builder commit = Commit.newBuilder().setSchemaId(now.getSchemaId());
+        if (restored.getSchemaId() != now.getSchemaId()) {
+            TableLayout layout = tables.layout(table.id(), now.getDefinitionVersion());
+            commit.setDefinitionVersion(now.getDefinitionVersion());
+            new RestoredColumns(tables, table.id(), layout, restored)
+                    .change(head, missing.values())
+                    .ifPresent(commit::setDefinitionChange);
+        }
+        return commit.setBaseSnapshotId(head)
                 .addAllKeys(keys)
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.OVERWRITE)

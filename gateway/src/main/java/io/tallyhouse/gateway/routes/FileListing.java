@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -21,11 +24,15 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.io.IOException;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.exceptions.ValidationException;
 
 /** One page of a snapshot's files, with the schema and specs that it takes to read them. */
 public record FileListing(Tables tables, Paging paging) {
@@ -45,8 +52,11 @@ public record FileListing(Tables tables, Paging paging) {
                         () -> snapshot.get().ifPresent(scan::setSnapshotId));
         EncodedFilePage page = tables.encodedFiles(table, scan.build());
         // Read after the files, so that it knows the spec of each.
-        TableLayout layout =
+        TableLayout now =
                 tables.layout(table.id(), tables.head(TableRef.byId(table.id())).getDefinitionVersion());
+        TableLayout layout = Definitions.isFromBeforeRedefinition(now.definition(), page.getSnapshotId())
+                ? asItWas(table.id(), now, page.getSnapshotId())
+                : now;
         String nextToken = page.getNextPageToken().isEmpty()
                 ? ""
                 : paging.token(
@@ -67,6 +77,23 @@ public record FileListing(Tables tables, Paging paging) {
         FileScan.Builder scan = FileScan.newBuilder().setFilterJson(filter);
         request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
         return scan;
+    }
+
+    private TableLayout asItWas(TableId table, TableLayout now, long snapshotId) {
+        int schemaId = tables.snapshot(TableRef.byId(table), snapshotId).getSchemaId();
+        Schema schema = TableRoutes.schema(tables, table, schemaId, now);
+        Map<Integer, PartitionSpec> specs = new TreeMap<>();
+        now.specs().forEach((id, spec) -> {
+            try {
+                specs.put(id, spec.toUnbound().bind(schema, true));
+            } catch (IllegalArgumentException | ValidationException unfit) {
+                // It was made for later columns, so none of the snapshot's files has it.
+            }
+        });
+        Definition definition = now.definition().toBuilder()
+                .setNames(NameHistories.moved(now.definition().getNames(), now.schema(), schema))
+                .build();
+        return new TableLayout(definition, schema, specs, TableLayout.measuredColumns(schema));
     }
 
     private static Response binary(TableId table, TableLayout layout, EncodedFilePage page, String nextToken) {

@@ -3,12 +3,12 @@ package io.tallyhouse.iceberg.commit;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tallyhouse.data.columns.NameHistories;
+import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
-import io.tallyhouse.model.catalog.DefinitionView;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -26,12 +26,10 @@ import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
 import org.apache.iceberg.MetadataUpdate.SetDefaultPartitionSpec;
 import org.apache.iceberg.MetadataUpdate.SetDefaultSortOrder;
 import org.apache.iceberg.MetadataUpdate.SetProperties;
-import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.types.Type;
 
 /** A commit's changes to schemas, specs, sort orders and properties, made by Iceberg's builder and then checked. */
 final class DefinitionEdit {
@@ -82,7 +80,9 @@ final class DefinitionEdit {
                     .getViewBuilder()
                     .setHighestUsedColumnId(
                             Math.max(highestUsedId, next.schema().highestFieldId()));
-            layout.specs().values().forEach(spec -> followSources(spec, definition.getViewBuilder()));
+            layout.specs()
+                    .values()
+                    .forEach(spec -> TypeChanges.followSources(spec, next.schema(), definition.getViewBuilder()));
         }
         addParts(change, listing.schemas(), next.schemas().stream().map(Definitions::part));
         addParts(change, listing.specs(), next.specs().stream().map(Definitions::part));
@@ -140,27 +140,6 @@ final class DefinitionEdit {
             if (stored == null || !stored.compatibleWith(CoreInternals.bindUnchecked(added.spec(), next.schema()))) {
                 throw Failure.CONFLICT.because("Requirement failed: partition specs were added concurrently");
             }
-        }
-    }
-
-    private void followSources(PartitionSpec spec, DefinitionView.Builder view) {
-        // Throws if a column takes the name of one of the spec's fields, after which nobody could read the spec.
-        spec.toUnbound().bind(next.schema(), true);
-        boolean complete = true;
-        for (PartitionField field : spec.fields()) {
-            Type former = spec.schema().findType(field.sourceId());
-            Type type = next.schema().findType(field.sourceId());
-            complete &= type != null;
-            if (former != null && type != null && !SchemaEvolution.canRead(former, type)) {
-                throw Failure.INVALID.because(
-                        "illegal schema change: column '%s' cannot change type, as partition spec %d uses it"
-                                .formatted(next.schema().findColumnName(field.sourceId()), spec.specId()));
-            }
-        }
-        if (complete) {
-            view.removeSpecSchemaIds(spec.specId());
-        } else {
-            view.putSpecSchemaIds(spec.specId(), spec.schema().schemaId());
         }
     }
 

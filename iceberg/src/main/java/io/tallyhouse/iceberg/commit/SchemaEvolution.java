@@ -1,10 +1,10 @@
 package io.tallyhouse.iceberg.commit;
 
+import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.Failure;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -44,20 +44,13 @@ final class SchemaEvolution {
         }
     }
 
-    /** Whether values written as one type can be read as the other. */
-    static boolean canRead(Type from, Type to) {
-        return (from.isPrimitiveType() && to.isPrimitiveType())
-                ? TypeUtil.isPromotionAllowed(from, to.asPrimitiveType())
-                : from.typeId() == to.typeId();
-    }
-
     private static void checkKept(NestedField former, NestedField field, String name) {
         require(
                 former.isRequired() || field.isOptional(),
                 name,
                 "cannot become required: existing rows may hold nulls");
         require(
-                canRead(former.type(), field.type()),
+                TypeChanges.canRead(former.type(), field.type()),
                 name,
                 "cannot change type from %s to %s".formatted(former.type(), field.type()));
         if (field.type().isMapType()) {

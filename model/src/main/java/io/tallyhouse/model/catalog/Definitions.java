@@ -58,6 +58,11 @@ public final class Definitions {
         return listed;
     }
 
+    /** Whether the table's columns have been replaced since the snapshot, so that only its own schema reads it. */
+    public static boolean isFromBeforeRedefinition(Definition definition, long snapshotId) {
+        return snapshotId > 0 && snapshotId <= definition.getRedefinedAfterSnapshot();
+    }
+
     /** What the successor of this definition must remember, for Iceberg's metadata log. */
     public static List<EarlierDefinition> versionsThrough(Definition definition) {
         List<EarlierDefinition> all = new ArrayList<>(definition.getView().getEarlierList());

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
@@ -128,13 +129,18 @@ final class FileListing {
         return Key.longAt(token, 0);
     }
 
-    /** After a rename, a name in the filter may be another column's. */
+    /** After a rename, a name in the filter may be another column's. A snapshot of replaced columns is listed with its own. */
     private boolean keepsItsMeaning(TableView table, FileScan scan) {
-        if (!scan.hasFilterSchemaId()
-                || scan.getFilterSchemaId() == table.head().getSchemaId()) {
+        int schemaId = table.head().getSchemaId();
+        if (scan.hasFilterSchemaId()) {
+            schemaId = scan.getFilterSchemaId();
+        } else if (Definitions.isFromBeforeRedefinition(layout(table).definition(), scan.getSnapshotId())) {
+            schemaId = History.snapshot(table, scan.getSnapshotId()).getSchemaId();
+        }
+        if (schemaId == table.head().getSchemaId()) {
             return true;
         }
-        DefinitionPart then = DefinitionVersions.findPart(table, DefinitionPart.Kind.SCHEMA, scan.getFilterSchemaId());
+        DefinitionPart then = DefinitionVersions.findPart(table, DefinitionPart.Kind.SCHEMA, schemaId);
         return then != null
                 && RowFilter.meansTheSame(
                         scan.getFilterJson(),

@@ -3,23 +3,31 @@ package io.tallyhouse.query.engine.write;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.query.engine.Change;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.types.Types;
 
 /** Gives a table its definition and its rows at once, which only Iceberg's form of commit can do. */
 public final class Redefinition {
@@ -48,12 +56,37 @@ public final class Redefinition {
 
     static Redefinition replace(Tenant tenant, TableIdentifier name, NewTable wanted) {
         Draft draft = Draft.load(tenant, name);
-        TableMetadata base = draft.base();
+        setAsideRetypedSources(draft, wanted);
+        TableMetadata base = draft.current();
         draft.commit(
                 base,
                 Changes.checked(() -> base.buildReplacement(
                         wanted.schema(), wanted.spec(), SortOrder.unsorted(), base.location(), wanted.properties())));
         return new Redefinition(tenant, name, draft, false);
+    }
+
+    /**
+     * A replacement keeps the id of each column whose name stays. One that changes type and is then partitioned by needs
+     * a new id, or no restore could bring its old type back, since a table keeps all its specs. So it is renamed first.
+     */
+    private static void setAsideRetypedSources(Draft draft, NewTable wanted) {
+        Schema present = draft.base().schema();
+        Set<Integer> partitioned = draft.base().specs().stream()
+                .flatMap(spec -> spec.fields().stream())
+                .map(PartitionField::sourceId)
+                .collect(Collectors.toSet());
+        List<String> retyped = wanted.spec().fields().stream()
+                .map(field -> wanted.schema().findColumnName(field.sourceId()))
+                .distinct()
+                .filter(path -> present.findField(path) instanceof Types.NestedField old
+                        && !partitioned.contains(old.fieldId())
+                        && !TypeChanges.canRead(old.type(), wanted.schema().findType(path)))
+                .toList();
+        if (!retyped.isEmpty()) {
+            UpdateSchema rename = draft.table().updateSchema();
+            retyped.forEach(path -> rename.renameColumn(path, UUID.randomUUID().toString()));
+            draft.commit(draft.base(), draft.base().updateSchema(rename.apply()));
+        }
     }
 
     public Destination destination() {

@@ -1,0 +1,54 @@
+package io.tallyhouse.data.columns;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.DefinitionView;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+
+/** Which changes of a column's type leave what is stored readable. */
+public final class TypeChanges {
+    private TypeChanges() {}
+
+    /** Whether values written as one type can be read as the other. */
+    public static boolean canRead(Type from, Type to) {
+        return (from.isPrimitiveType() && to.isPrimitiveType())
+                ? TypeUtil.isPromotionAllowed(from, to.asPrimitiveType())
+                : from.typeId() == to.typeId();
+    }
+
+    /**
+     * Every spec that a table has had is read with its present schema. This refuses a schema that one does not fit, and
+     * notes where to find the types of one that loses a source column.
+     *
+     * @param spec bound to the last schema that had all its sources
+     */
+    public static void followSources(PartitionSpec spec, Schema next, DefinitionView.Builder view) {
+        boolean complete = true;
+        for (PartitionField field : spec.fields()) {
+            Type former = spec.schema().findType(field.sourceId());
+            Type type = next.findType(field.sourceId());
+            complete &= type != null;
+            if (former != null && type != null && !canRead(former, type)) {
+                throw Failure.INVALID.because(
+                        "illegal schema change: column '%s' cannot change type, as partition spec %d uses it"
+                                .formatted(next.findColumnName(field.sourceId()), spec.specId()));
+            }
+        }
+        try {
+            var _ = spec.toUnbound().bind(next, true);
+        } catch (IllegalArgumentException clash) {
+            throw Failure.INVALID.because(
+                    "illegal schema change: a column has the name of a field of partition spec %d: %s"
+                            .formatted(spec.specId(), clash.getMessage()),
+                    clash);
+        }
+        if (complete) {
+            view.removeSpecSchemaIds(spec.specId());
+        } else {
+            view.putSpecSchemaIds(spec.specId(), spec.schema().schemaId());
+        }
+    }
+}
