@@ -1382,7 +1382,7 @@ paths:
   /health:
     get:
       tags: [admin]
-      summary: Ask whether this node is ready. If not, the answer is 429, and says why any part on it is stopped
+      summary: Ask whether this node is ready. If not, the answer is 429, with the reason if its store or a shard on it is stopped
       security: []
       responses:
         '200':

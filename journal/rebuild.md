@@ -56,6 +56,13 @@ So the definition's version jumps at once, and the definition carries the gaps. 
 by version then change by themselves, and the rest are keyed by `TableEra`. Telling nodes to clear their caches was rejected,
 because a node that is cut off would miss it. A native commit reads nothing first, so it carries its layout's version.
 
+Rendered manifests are a third memory. A rebuilt store may lack them, and a rebuilt shard may name some that were collected in the
+gap. Each new rendering builds on the last, so one missing manifest would make a table unreadable to engines for good. Renderings are
+therefore named by era, and a rebuild of the store alone first raises every shard's floor.
+
+The unit tests of all this passed while the first whole-cluster test still got id 11. `rebuilt` is a default method, and the wrapper
+that counts a shard's commands did not pass it on.
+
 ## The map
 
 Jumping the version of the root's old map would overrule newer maps, by which data has already moved. So the rebuilt root takes no
@@ -78,5 +85,6 @@ Nothing finds the objects of a table whose creation was lost. Files that were co
 ## Saying why
 
 `status` asks each node directly. Heartbeats would be cheaper, but half a second stale, and `check` would then refuse a cluster that
-had just recovered. Parts with one reason share a paragraph. A confirmation names each part with the last write that the operator was
+had just recovered. A stopped root alone leaves `/health` at 200, since no request needs it and a balancer would drop nodes that serve.
+Parts with one reason share a paragraph. A confirmation names each part with the last write that the operator was
 shown, so it can neither rebuild a part that stopped since nor accept a worse copy.

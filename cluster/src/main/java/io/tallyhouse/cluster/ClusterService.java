@@ -133,9 +133,12 @@ public final class ClusterService implements Cluster, AutoCloseable {
         return Stoppages.explain(root.gossip().fetchStoppages());
     }
 
-    /** The same for the parts on this node. It never blocks. */
-    public List<String> stoppedHere() {
-        return Stoppages.explain(ownStoppages());
+    /** The same for the parts on this node, unless only the root is stopped, which no request needs. It never blocks. */
+    public List<String> stoppedForRequests() {
+        List<Stoppage> own = ownStoppages();
+        return own.stream().allMatch(stoppage -> stoppage.part().equals(PartNames.ROOT))
+                ? List.of()
+                : Stoppages.explain(own);
     }
 
     public List<Stoppage> ownStoppages() {
@@ -173,7 +176,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
         StoppageLog log = new StoppageLog();
-        repeat(SLOW_ROUND, () -> log.runRound(stoppedHere()));
+        repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
         repeat(SLOW_ROUND, () -> announce(configured));
     }
 

@@ -28,6 +28,11 @@ final class CommandRates {
         public ByteString query(ByteString query, LogPosition position, Rows rows) {
             return machine.query(query, position, rows);
         }
+
+        @Override
+        public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+            machine.rebuilt(gap, position, rows);
+        }
     }
 
     private final Map<Integer, LongAdder> counts = new ConcurrentHashMap<>();

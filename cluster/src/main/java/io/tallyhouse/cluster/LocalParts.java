@@ -30,5 +30,6 @@ public interface LocalParts {
     /** Empty unless the store is stopped. */
     CompletableFuture<Optional<RebuildPlan>> planStoreRebuild();
 
-    CompletableFuture<Optional<RebuildPlan>> rebuildStore();
+    /** @param otherShards those that are not being rebuilt, and so must be told that the store may lack their files */
+    CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards);
 }

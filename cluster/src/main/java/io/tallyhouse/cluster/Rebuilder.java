@@ -8,10 +8,12 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Replicas;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -32,18 +34,26 @@ record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local
 
     /** A part that fails keeps no other from being rebuilt. */
     List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+        Set<String> wanted = new HashSet<>();
         for (RebuildPlan plan : plan()) {
             if (plan.lastWrite().isBefore(accepted.getOrDefault(plan.part(), Instant.MIN))) {
                 throw Failure.CONFLICT.because(
                         "the best copy of %s is now older than in the plan that was confirmed; nothing was rebuilt"
                                 .formatted(plan.part()));
             }
+            wanted.add(plan.part());
         }
+        wanted.retainAll(accepted.keySet());
         Map<String, CompletableFuture<Optional<RebuildPlan>>> begun = new LinkedHashMap<>();
-        groups().filter(group -> accepted.containsKey(PartNames.ofGroup(group)))
+        groups().filter(group -> wanted.contains(PartNames.ofGroup(group)))
                 .forEach(group -> begun.put(PartNames.ofGroup(group), replicas.rebuild(group)));
-        if (accepted.containsKey(PartNames.STORE)) {
-            begun.put(PartNames.STORE, local.get().rebuildStore());
+        if (wanted.contains(PartNames.STORE)) {
+            begun.put(
+                    PartNames.STORE,
+                    local.get()
+                            .rebuildStore(keeper.map().shards().keySet().stream()
+                                    .filter(shard -> !wanted.contains(PartNames.ofGroup(shard)))
+                                    .toList()));
         }
         List<RebuildPlan> done = new ArrayList<>();
         Map<String, RequestException> failed = new LinkedHashMap<>();

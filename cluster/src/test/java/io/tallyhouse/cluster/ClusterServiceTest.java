@@ -102,7 +102,7 @@ class ClusterServiceTest {
         }
 
         @Override
-        public CompletableFuture<Optional<RebuildPlan>> rebuildStore() {
+        public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards) {
             return planStoreRebuild();
         }
     }

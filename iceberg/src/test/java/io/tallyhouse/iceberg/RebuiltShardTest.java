@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.ObjectVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -59,6 +60,22 @@ final class RebuiltShardTest {
                 .cleanExpiredFiles(false)
                 .commit();
         assertThat(lake.engine(table).snapshots()).hasSize(41);
+    }
+
+    @Test
+    void renderedFilesThatTheStoreHasLostAreMadeAgain() {
+        DataFile first = lake.append(table, 1);
+        assertThat(Lake.paths(lake.engine(table).newScan())).hasSize(1);
+        lake.store.deleteAll(lake.rendered(table).stream()
+                .map(object -> new ObjectVersion(object.key(), object.writeId()))
+                .toList());
+
+        lake.memory.beginEra(1);
+
+        assertThat(Lake.paths(lake.engine(table).newScan())).containsExactly(first.location());
+        DataFile second = lake.append(table, 2);
+        assertThat(Lake.paths(lake.engine(table).newScan()))
+                .containsExactlyInAnyOrder(first.location(), second.location());
     }
 
     @Test

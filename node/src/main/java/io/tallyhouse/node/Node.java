@@ -195,7 +195,7 @@ final class Node implements AutoCloseable {
         Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
         Queries queries = new Queries(new QueryLedger(groups), objects, clock, settings);
         NodeQueries sql = own(new NodeQueries(config, security, clock));
-        own(cluster.attach(new NodeParts(store, queries::runningHere, metrics, config)));
+        own(cluster.attach(new NodeParts(store, shards, queries::runningHere, metrics, config)));
         Backend backend = new Backend(
                 catalog,
                 home,
@@ -211,7 +211,7 @@ final class Node implements AutoCloseable {
                         cluster,
                         groups,
                         () -> isReady(cluster, store),
-                        cluster::stoppedHere,
+                        cluster::stoppedForRequests,
                         cluster::status,
                         metrics::scrape),
                 security,

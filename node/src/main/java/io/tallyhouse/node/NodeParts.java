@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
+import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.cluster.LocalParts;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.RebuildPlan;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** What the rest of a node tells the cluster. */
-record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics, NodeConfig config)
+record NodeParts(StoreService store, TableShards tables, IntSupplier queries, MeterRegistry metrics, NodeConfig config)
         implements LocalParts {
     /** Of a metric with several tags, the worst is given, and also each chore's. */
     private static final List<String> FIGURES = List.of(
@@ -97,9 +98,11 @@ record NodeParts(StoreService store, IntSupplier queries, MeterRegistry metrics,
         return store.planRebuild();
     }
 
+    /** The shards go first, so that a rebuild that is cut short leaves the store stopped, and is repeated whole. */
     @Override
-    public CompletableFuture<Optional<RebuildPlan>> rebuildStore() {
-        return store.rebuild();
+    public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards) {
+        return CompletableFuture.runAsync(() -> otherShards.forEach(tables::beginEra), Thread::startVirtualThread)
+                .thenCompose(_ -> store.rebuild());
     }
 
     private static boolean timesCommits(Meter.Id timer) {

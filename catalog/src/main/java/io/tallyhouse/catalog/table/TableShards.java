@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
@@ -43,6 +44,11 @@ public final class TableShards {
     /** One small step of expiry and of the other upkeep that needs no worker. False if none was due. */
     public boolean tidy(int shard) {
         return upkeep.tidy(shard);
+    }
+
+    /** Treats the shard as rebuilt, so that no table relies on rendered files that a rebuilt store may lack. */
+    public void beginEra(int shard) {
+        shards.execute(ShardClient.command(ShardClient.wholeShard(shard)).setBeginEra(Nothing.getDefaultInstance()));
     }
 
     Survey survey(int shard) {

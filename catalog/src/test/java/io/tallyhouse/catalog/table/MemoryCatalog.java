@@ -109,6 +109,10 @@ public final class MemoryCatalog {
         }
     }
 
+    public void beginEra(int shard) {
+        shards.beginEra(shard);
+    }
+
     Survey survey() {
         return shards.survey(1);
     }

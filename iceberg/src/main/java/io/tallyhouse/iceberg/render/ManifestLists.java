@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
 public final class ManifestLists {
-    static final String NAME = "list";
 
     private static final Logger LOG = LoggerFactory.getLogger(ManifestLists.class);
     private static final int LARGE_RENDERINGS = 4;
@@ -63,6 +62,12 @@ public final class ManifestLists {
         return cached(table, definition, snapshotId).orElseGet(() -> find(table, definition, snapshotId));
     }
 
+    /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own. */
+    static String name(Definition definition) {
+        long era = IdLine.of(definition).lastSkipped();
+        return era == 0 ? "list" : "list-" + era;
+    }
+
     /** The rendering goes on even if the caller stops waiting. One that fails is tried again when the list is read. */
     public CompletableFuture<Void> prepare(TableId table, Definition definition, long snapshotId) {
         if (cached(table, definition, snapshotId).isPresent()) {
@@ -85,7 +90,7 @@ public final class ManifestLists {
                 && snapshotId > floor
                 && cached(table, now.getDefinition(), snapshotId).isEmpty()) {
             long from = catalog.tables()
-                    .latestRendering(table, NAME, snapshotId)
+                    .latestRendering(table, name(now.getDefinition()), snapshotId)
                     .map(Rendering::getSnapshotId)
                     .orElse(0L);
             if (from < floor) {
@@ -137,8 +142,11 @@ public final class ManifestLists {
     private ManifestList find(TableId table, Definition definition, long snapshotId) {
         Lock turn = turns.get(table, _ -> new ReentrantLock(true));
         if (!turn.tryLock()) {
-            Optional<ManifestList> done =
-                    readIfOf(table, definition, snapshotId, catalog.tables().latestRendering(table, NAME, snapshotId));
+            Optional<ManifestList> done = readIfOf(
+                    table,
+                    definition,
+                    snapshotId,
+                    catalog.tables().latestRendering(table, name(definition), snapshotId));
             if (done.isPresent()) {
                 return done.get();
             }
@@ -146,7 +154,7 @@ public final class ManifestLists {
         }
         try {
             return cached(table, definition, snapshotId).orElseGet(() -> {
-                Optional<Rendering> latest = catalog.tables().latestRendering(table, NAME, snapshotId);
+                Optional<Rendering> latest = catalog.tables().latestRendering(table, name(definition), snapshotId);
                 return readIfOf(table, definition, snapshotId, latest)
                         .orElseGet(
                                 () -> remember(table, definition, renderFrom(table, definition, snapshotId, latest)));

@@ -89,7 +89,12 @@ final class SnapshotRenderer {
                 list, SnapshotIds.shown(snapshot), SnapshotIds.shownParent(snapshot), snapshot.getId(), listed);
         return new DraftList(
                 new ManifestList(snapshot.getId(), list.object(), listed),
-                Renderings.draft(snapshot.getId(), ManifestLists.NAME, list.object(), uploads.await(), reusedPaths));
+                Renderings.draft(
+                        snapshot.getId(),
+                        ManifestLists.name(layout.definition()),
+                        list.object(),
+                        uploads.await(),
+                        reusedPaths));
     }
 
     /** The head never expires, so a deleted row's value would live on in the bounds of the file that held it. */

@@ -43,8 +43,13 @@ public final class RebuildCommand extends ClientCommand {
             Admin admin = house.admin(connection.cluster.adminToken());
             List<PartRebuild> plan = admin.planRebuild();
             if (plan.isEmpty()) {
-                out.println("No part is stopped, so there is nothing to rebuild.");
-                return 0;
+                List<String> stopped = admin.cluster().stopped();
+                stopped.forEach(out::println);
+                out.println(
+                        stopped.isEmpty()
+                                ? "No part is stopped, so there is nothing to rebuild."
+                                : "There is no copy to go on from yet. Start every node that you can, and try again.");
+                return stopped.isEmpty() ? 0 : ExitCodes.FAILED;
             }
             plan.stream()
                     .collect(Collectors.groupingBy(

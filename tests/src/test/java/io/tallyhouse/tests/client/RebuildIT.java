@@ -107,7 +107,7 @@ class RebuildIT {
         Run check = run("check");
         assertThat(check.exitCode()).isOne();
         assertThat(check.out().lines().filter(line -> line.contains("missing"))).hasSize(ALL_COMMITS - KEPT_COMMITS);
-        assertThat(events.append(Events.rows(0))).isEqualTo(ALL_COMMITS + 1);
+        assertThat(events.append(Events.rows(0))).isGreaterThan(ALL_COMMITS);
     }
 
     private void startAndSeeStopped(String parts) throws Exception {

@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Hands each command to the class that knows its rules. */
@@ -27,6 +28,10 @@ final class TableCommands {
             case CHANGE_TENANT -> Tenants.change(command, now, rows);
             case CLAIM -> claim(command.getClaim());
             case TIDY -> tidy(command.getTidy());
+            case BEGIN_ERA -> {
+                Rebuilds.record(Duration.ZERO, now, rows);
+                yield TableReply.newBuilder();
+            }
             case SETTLE_NAME -> TableQueries.naming(command.getTarget(), now, rows);
             default -> applyToTable(command.getTarget());
         };
