@@ -17,16 +17,37 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which Parquet columns read as which Iceberg types with no change of value. Iceberg's own reader is laxer: it takes
- * nanoseconds for microseconds, and unsigned integers for signed ones.
+ * Which Parquet columns read as which Iceberg types, and how. Iceberg's own reader is laxer: it takes nanoseconds for
+ * microseconds, and unsigned integers for signed ones.
  */
 final class ColumnTypes {
     private static final int UUID_BYTES = 16;
 
     private ColumnTypes() {}
 
-    /** Strings are read as bytes. */
-    static ParquetValueReader<?> reader(ColumnDescriptor column, Type type) {
+    /** Null if the column does not read as the type. Strings are read as bytes. */
+    static @Nullable ParquetValueReader<?> reader(ColumnDescriptor column, Type type) {
+        return readsExactly(column.getPrimitiveType(), type) ? exact(column, type) : converting(column, type);
+    }
+
+    /** For types that Iceberg does not have. Engines differ on them, so a copy would change what some of them read. */
+    private static @Nullable ParquetValueReader<?> converting(ColumnDescriptor column, Type type) {
+        LogicalTypeAnnotation logical = column.getPrimitiveType().getLogicalTypeAnnotation();
+        return switch (type) {
+            case Types.LongType _
+            when LogicalTypeAnnotation.intType(Integer.SIZE, false).equals(logical) ->
+                new ValueReaders.UnsignedInts(column);
+            case Types.TimestampType _
+            when column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT96 ->
+                ParquetValueReaders.timestamps(column);
+            case Types.TimestampType _
+            when logical instanceof TimestampLogicalTypeAnnotation time && time.getUnit() == TimeUnit.NANOS ->
+                new ValueReaders.NanosAsMicros(column);
+            default -> null;
+        };
+    }
+
+    private static ParquetValueReader<?> exact(ColumnDescriptor column, Type type) {
         PrimitiveTypeName physical = column.getPrimitiveType().getPrimitiveTypeName();
         return switch (type.typeId()) {
             case LONG ->
@@ -60,8 +81,7 @@ final class ColumnTypes {
             case Types.TimeType _ ->
                 logical instanceof TimeLogicalTypeAnnotation time && time.getUnit() != TimeUnit.NANOS;
             case Types.TimestampType _ ->
-                physical == PrimitiveTypeName.INT96
-                        || (logical instanceof TimestampLogicalTypeAnnotation time && time.getUnit() != TimeUnit.NANOS);
+                logical instanceof TimestampLogicalTypeAnnotation time && time.getUnit() != TimeUnit.NANOS;
             case Types.DecimalType decimal ->
                 logical instanceof DecimalLogicalTypeAnnotation stored
                         && stored.getScale() == decimal.scale()

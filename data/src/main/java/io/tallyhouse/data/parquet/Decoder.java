@@ -26,7 +26,7 @@ import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the files that have certain columns as a schema's rows, with no value changed or guessed. It puts Iceberg's
+ * Reads the files that have certain columns as a schema's rows. It puts Iceberg's
  * readers of values together itself, since Iceberg's way takes a struct for null if none of its fields is stored.
  */
 final class Decoder {
@@ -34,6 +34,7 @@ final class Decoder {
     private final PartitionSpec spec;
     private final List<ColumnDescriptor> columns = new ArrayList<>();
     private final List<Type> skipped = new ArrayList<>();
+    private final List<Type> converted = new ArrayList<>();
     private final List<Consumer<FileEntry>> fromPartition = new ArrayList<>();
     private final ParquetValueReader<StructLike> rows;
 
@@ -56,6 +57,11 @@ final class Decoder {
     /** The file's columns that are none of the schema's. */
     List<Type> skipped() {
         return skipped;
+    }
+
+    /** The file's columns whose type Iceberg does not have. */
+    List<Type> converted() {
+        return converted;
     }
 
     ParquetValueReader<StructLike> begin(FileEntry entry) {
@@ -110,20 +116,24 @@ final class Decoder {
         if (column.isPrimitive() && LogicalTypeAnnotation.unknownType().equals(logical)) {
             return presence(column, parent);
         }
-        ParquetValueReader<?> reader = switch (field.type()) {
-            case org.apache.iceberg.types.Type type
-            when column.isPrimitive() && ColumnTypes.readsExactly(column.asPrimitiveType(), type) ->
-                ColumnTypes.reader(need(path), type);
-            case Types.StructType struct
-            when !column.isPrimitive() && logical == null -> struct(column.asGroupType(), struct, path);
-            case Types.ListType list
-            when LogicalTypeAnnotation.listType().equals(logical) -> list(column.asGroupType(), list, path);
-            case Types.MapType map when isMap(logical) -> map(column.asGroupType(), map, path);
-            default ->
-                throw new IllegalArgumentException(
-                        "column %s does not read exactly as %s".formatted(column.getName(), field.type()));
-        };
+        ParquetValueReader<?> reader = column.isPrimitive()
+                ? primitive(need(path), field)
+                : switch (field.type()) {
+                    case Types.StructType struct when logical == null -> struct(column.asGroupType(), struct, path);
+                    case Types.ListType list
+                    when LogicalTypeAnnotation.listType().equals(logical) -> list(column.asGroupType(), list, path);
+                    case Types.MapType map when isMap(logical) -> map(column.asGroupType(), map, path);
+                    default -> null;
+                };
+        checkArgument(reader != null, "column %s does not read as %s", column.getName(), field.type());
         return ParquetValueReaders.option(column, file.getMaxDefinitionLevel(path) - 1, reader);
+    }
+
+    private @Nullable ParquetValueReader<?> primitive(ColumnDescriptor column, Types.NestedField field) {
+        if (!ColumnTypes.readsExactly(column.getPrimitiveType(), field.type())) {
+            converted.add(column.getPrimitiveType());
+        }
+        return ColumnTypes.reader(column, field.type());
     }
 
     private ParquetValueReader<?> list(GroupType group, Types.ListType list, String[] path) {

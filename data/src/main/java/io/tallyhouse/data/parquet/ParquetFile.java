@@ -24,13 +24,14 @@ import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
-/** An open Parquet file. A column that does not read exactly as the table's throws {@link IllegalArgumentException}. */
+/** An open Parquet file. A column that does not read as the table's throws {@link IllegalArgumentException}. */
 public final class ParquetFile implements RowSource, Closeable {
     private final RowReader reader;
     private final FileEntry entry;
     private final PartitionSpec spec;
     private final ParquetFileReader parquet;
     private final MessageType stored;
+    private @Nullable Decoder ofWholeRows;
 
     ParquetFile(RowReader reader, FileEntry entry, PartitionSpec spec, ParquetFileReader parquet) {
         this.reader = reader;
@@ -57,7 +58,10 @@ public final class ParquetFile implements RowSource, Closeable {
 
     @Override
     public void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
-        Rows rows = new Rows(decoder(schema), _ -> true, _ -> false);
+        Rows rows = new Rows(
+                schema.equals(reader.schema()) ? wholeRows() : reader.decoder(stored, schema, entry, spec),
+                _ -> true,
+                _ -> false);
         while (rows.hasNext()) {
             StructLike row = rows.next();
             each.accept(row, rows.position - 1);
@@ -66,13 +70,17 @@ public final class ParquetFile implements RowSource, Closeable {
 
     /** The rows in the table's schema, without deleted ones and without row groups in which none can match. */
     public Iterator<StructLike> rows(Filter filter, IntPredicate isDeleted) {
-        Decoder decoder = decoder(reader.schema());
+        Decoder decoder = wholeRows();
         return new Rows(decoder, filter.rowGroups(decoder.file()), isDeleted);
     }
 
-    /** Throws unless a copy in the table's schema would leave out only columns that the table has dropped. */
-    public void requireOnlyKnownColumns(int lastColumnId) {
-        for (var column : decoder(reader.schema()).skipped()) {
+    /** Throws unless a copy in the table's schema would change no value, and leave out only dropped columns. */
+    public void requireExactCopy(int lastColumnId) {
+        checkArgument(
+                wholeRows().converted().isEmpty(),
+                "a copy would change %s",
+                wholeRows().converted());
+        for (var column : wholeRows().skipped()) {
             checkArgument(column.getId() != null, "the table has no column %s", column.getName());
             int id = column.getId().intValue();
             checkArgument(
@@ -88,8 +96,11 @@ public final class ParquetFile implements RowSource, Closeable {
         parquet.close();
     }
 
-    private Decoder decoder(Schema schema) {
-        return reader.decoder(stored, schema, entry, spec);
+    private Decoder wholeRows() {
+        if (ofWholeRows == null) {
+            ofWholeRows = reader.decoder(stored, reader.schema(), entry, spec);
+        }
+        return ofWholeRows;
     }
 
     private final class Rows extends AbstractIterator<StructLike> {

@@ -61,4 +61,26 @@ final class ValueReaders {
             return null;
         }
     }
+
+    static final class UnsignedInts extends ParquetValueReaders.PrimitiveReader<Long> {
+        UnsignedInts(ColumnDescriptor column) {
+            super(column);
+        }
+
+        @Override
+        public Long read(Long reuse) {
+            return Integer.toUnsignedLong(column.nextInteger());
+        }
+    }
+
+    static final class NanosAsMicros extends ParquetValueReaders.PrimitiveReader<Long> {
+        NanosAsMicros(ColumnDescriptor column) {
+            super(column);
+        }
+
+        @Override
+        public Long read(Long reuse) {
+            return Math.floorDiv(column.nextLong(), 1000);
+        }
+    }
 }

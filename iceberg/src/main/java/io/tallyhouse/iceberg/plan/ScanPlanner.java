@@ -26,6 +26,7 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +34,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotRef;
@@ -54,7 +57,8 @@ public final class ScanPlanner {
     /** An estimate of the heap that a parsed file takes, beside its own bytes, and as much again for each column. */
     private static final int OBJECT_BYTES = 300;
 
-    private record Key(TableId table, long snapshotId, String filterJson) {}
+    /** A delete file's partition is typed by the schema, so it must not outlast one. */
+    private record Key(TableId table, long definitionVersion, long snapshotId, String filterJson) {}
 
     private record Delete(FileEntry entry, DeleteFile file) {}
 
@@ -157,12 +161,25 @@ public final class ScanPlanner {
         return filterJson;
     }
 
-    private PlanPage page(TableId table, TableLayout layout, PlanTask task) {
+    /** A client binds each spec to the present schema, and cannot parse a partition's value for a dropped column. */
+    private static TableLayout asClientsHaveIt(TableLayout layout) {
+        Map<Integer, PartitionSpec> specs = new HashMap<>(layout.specs());
+        for (int listed : layout.definition().getSpecIdsList()) {
+            if (layout.spec(listed).schema().schemaId() != layout.schema().schemaId()) {
+                specs.put(
+                        listed, CoreInternals.bindUnchecked(layout.spec(listed).toUnbound(), layout.schema()));
+            }
+        }
+        return new TableLayout(layout.definition(), layout.schema(), specs, layout.measuredColumns());
+    }
+
+    private PlanPage page(TableId table, TableLayout ofManifests, PlanTask task) {
+        TableLayout layout = asClientsHaveIt(ofManifests);
         FileScan.Builder scan = FileScan.newBuilder()
                 .setSnapshotId(task.getSnapshotId())
                 .setFilterJson(task.getFilterJson())
                 .setLimit(PAGE_FILES);
-        Key key = new Key(table, task.getSnapshotId(), task.getFilterJson());
+        Key key = new Key(table, layout.definition().getVersion(), task.getSnapshotId(), task.getFilterJson());
         Deletes found = deletes.getIfPresent(key);
         if (found == null) {
             found = findDeletes(table, layout, scan.clone());

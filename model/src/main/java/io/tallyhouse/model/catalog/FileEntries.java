@@ -4,17 +4,16 @@ import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.ColumnMetrics;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FileKind;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -38,9 +37,8 @@ public final class FileEntries {
     /** Checks all that can be checked without I/O; a bad file is {@code INVALID}. */
     public static FileEntry of(TableId table, TableLayout layout, ContentFile<?> file) {
         PartitionSpec spec = layout.spec(file.specId());
-        // Its partition would read as null, so it would miss the rows that it is meant for.
         require(
-                file.content() == FileContent.DATA || !hasDroppedSource(spec, layout.schema()),
+                file.content() == FileContent.DATA || !hasLostValue(spec, file.partition(), layout.schema()),
                 file,
                 "deletes for a partition by a dropped column; rewrite the data files, or delete under the present spec");
         return inPartition(table, layout, file, partition(spec, file.partition()));
@@ -150,9 +148,14 @@ public final class FileEntries {
         return type == null || (type.isPrimitiveType() && schema.accessorForField(fieldId) != null);
     }
 
-    private static boolean hasDroppedSource(PartitionSpec spec, Schema schema) {
-        return spec.fields().stream()
-                .anyMatch(field -> !field.transform().isVoid() && schema.findField(field.sourceId()) == null);
+    /** Writers see null for a dropped column in every partition, so their deletes would miss the rows that they mean. */
+    private static boolean hasLostValue(PartitionSpec spec, StructLike partition, Schema schema) {
+        return IntStream.range(0, spec.fields().size()).anyMatch(position -> {
+            PartitionField field = spec.fields().get(position);
+            return !field.transform().isVoid()
+                    && schema.findField(field.sourceId()) == null
+                    && partition.get(position, Object.class) == null;
+        });
     }
 
     private static void require(boolean condition, ContentFile<?> file, String problem) {

@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
@@ -189,6 +190,7 @@ class DeletesContractIT {
         DeleteFile keys = edited.keys(eu, List.of("id"), row(7L));
         DeleteFile positions = edited.positions(eu, 0, eu, us);
         edited.commit(keys, positions);
+        edited.assertPlannedScanGives(1, 2, 7, 7);
         edited.table.updateSpec(change -> change.removeField("region"));
         fate.befall(edited, List.of("region"));
 
@@ -197,6 +199,7 @@ class DeletesContractIT {
                         entry(us.location(), List.of()),
                         entry(none.location(), List.of()),
                         entry(eu.location(), List.of(keys.location(), positions.location())));
+        edited.assertPlannedScanGives(1, 2, 7, 7);
         edited.assertKeeps(1, 2, 7, 7);
     }
 
@@ -262,6 +265,22 @@ class DeletesContractIT {
     }
 
     @Test
+    void positionsThatStateTheirDataFileReachNoOther() throws IOException {
+        EditedTable edited = new EditedTable(CLUSTER, REGIONS, BY_REGION);
+        DataFile first = edited.append(row(1L, "EU"), row(2L, "EU"));
+        DataFile second = edited.append(row(3L, "EU"), row(4L, "EU"), row(5L, "EU"));
+        edited.commit(
+                FileMetadata.deleteFileBuilder(edited.table.spec())
+                        .copy(edited.positions(first, 0, first, second))
+                        .withReferencedDataFile(first.location())
+                        .build(),
+                edited.positions(second, 2, second),
+                edited.positions(second, 1L << 40, second));
+
+        edited.assertKeeps(2, 3, 4);
+    }
+
+    @Test
     void aPlanLeavesOutKeysThatAFileCannotHold() throws IOException {
         EditedTable edited = unpartitioned(ID, optional(2, "n", Types.IntegerType.get()));
         DataFile low = edited.append(row(1L, 1), row(2L, null));
@@ -274,6 +293,7 @@ class DeletesContractIT {
                 .containsOnly(
                         entry(low.location(), List.of(fiveOrNull.location())),
                         entry(high.location(), List.of(nine.location())));
+        edited.assertPlannedScanGives(1, 8);
         edited.assertKeeps(1, 8);
     }
 

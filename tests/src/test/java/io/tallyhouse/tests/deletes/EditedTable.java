@@ -12,6 +12,7 @@ import io.tallyhouse.client.ListedFile;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -33,17 +34,21 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
 import org.apache.iceberg.deletes.EqualityDeleteWriter;
 import org.apache.iceberg.deletes.PositionDelete;
 import org.apache.iceberg.deletes.PositionDeleteWriter;
 import org.apache.iceberg.encryption.EncryptedFiles;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.io.FileWriter;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 
 /** A table whose first column is {@code id}. Iceberg's own writers delete from it, and each of our readers reads it. */
@@ -52,9 +57,20 @@ final class EditedTable {
 
     final Table table;
     private final Tenant tenant;
+    private final Map<String, String> stockProperties;
 
     EditedTable(TestCluster cluster, Schema schema, PartitionSpec spec) {
-        tenant = cluster.client().tenant(cluster.newTenant());
+        TenantCredentials credentials = cluster.newTenant();
+        tenant = cluster.client().tenant(credentials);
+        stockProperties = Map.of(
+                "uri",
+                cluster.nodes().getFirst().url().toString(),
+                "warehouse",
+                credentials.name(),
+                "credential",
+                credentials.clientId() + ":" + credentials.clientSecret(),
+                "scan-planning-mode",
+                "server");
         table = tenant.createTable(NAME, schema, spec, Map.of("compaction.enabled", "false"));
     }
 
@@ -153,15 +169,30 @@ final class EditedTable {
     }
 
     /** Every reader gives these rows, and does again once compaction has applied every delete. */
-    void assertKeeps(long... ids) {
+    void assertKeeps(long... ids) throws IOException {
         assertEachReaderGives("before compaction", ids);
         table.updateProperties(change -> change.set("compaction.enabled", "true"));
         wakeCompaction();
         await().atMost(TestCluster.PATIENCE).until(() -> !anyDeleteApplies());
         assertEachReaderGives("after compaction", ids);
+        assertPlannedScanGives(ids);
     }
 
-    void assertEachReaderGives(String when, long... ids) {
+    /** Iceberg's own reader, given our plan. It cannot apply a delete by a dropped column or a null struct. */
+    void assertPlannedScanGives(long... ids) throws IOException {
+        try (RESTCatalog catalog = new RESTCatalog()) {
+            catalog.initialize("tallyhouse", stockProperties);
+            try (CloseableIterable<Record> rows = IcebergGenerics.read(catalog.loadTable(NAME))
+                    .where(Expressions.notEqual("id", 0))
+                    .build()) {
+                assertThat(rows)
+                        .map(row -> row.get(0, Long.class))
+                        .containsExactlyInAnyOrderElementsOf(Longs.asList(ids));
+            }
+        }
+    }
+
+    private void assertEachReaderGives(String when, long... ids) {
         List<Long> expected = Longs.asList(ids);
         assertThat(sql("SELECT id FROM t WHERE id <> 0").stream()
                         .map(row -> row.get(0).asLong()))

@@ -47,8 +47,10 @@ final class DeletedRows {
     private void read(RowFile delete, Map<FileEntry, RoaringBitmap> named) {
         DeletedPositions.forEach(delete, (uri, position) -> {
             FileEntry data = dataByUri.get(uri);
-            // The stated record count may be false, so it is no reason to forget a position.
-            if (data != null && DeleteScope.applies(delete.entry(), data)) {
+            // The stated record count may be false, so only a position beyond any readable file is forgotten.
+            if (data != null
+                    && position < Math.max(data.getRecordCount(), Integer.MAX_VALUE)
+                    && DeleteScope.applies(delete.entry(), data)) {
                 named.computeIfAbsent(data, _ -> new RoaringBitmap()).add(Math.toIntExact(position));
             }
         });

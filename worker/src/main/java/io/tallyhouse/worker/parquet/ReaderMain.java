@@ -76,7 +76,7 @@ public final class ReaderMain {
                 case EQUALITY_COLUMNS -> last.setColumnsJson(SchemaParser.toJson(file.keyColumns()));
                 case SOME_COLUMNS -> file.forEachRow(SchemaParser.fromJson(request.getColumnsJson()), this::add);
                 default -> {
-                    file.requireOnlyKnownColumns(layout.definition().getLastColumnId());
+                    file.requireExactCopy(layout.definition().getLastColumnId());
                     file.forEachRow(layout.schema(), this::add);
                 }
             }

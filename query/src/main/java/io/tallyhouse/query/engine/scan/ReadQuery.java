@@ -46,6 +46,7 @@ public final class ReadQuery {
     private final Map<UUID, StoredColumn> layouts;
     private final Map<StoredColumn, StoredColumn> withIds = new HashMap<>();
     private final Map<PartitionId, Integer> partitionNumbers = new HashMap<>();
+    private final Map<String, Integer> pathNumbers = new HashMap<>();
 
     private ReadQuery(PinnedTable table, boolean withPlaces, Map<UUID, StoredColumn> layouts) {
         this.table = table;
@@ -130,19 +131,28 @@ public final class ReadQuery {
     }
 
     private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
-        FileQuery positions = ordered(new FileQuery(_ -> null));
+        FileQuery positions = ordered(new FileQuery(_ -> null))
+                .perFile(
+                        "stated",
+                        "INTEGER",
+                        file -> pathNumber(file.listed().entry().getReferencedPath()));
         DeletedPositions.COLUMNS
                 .columns()
                 .forEach(column -> positions.column(
                         column.name(),
                         from -> required(from, column.fieldId()).field(column.fieldId(), column.type())));
-        Function<TableFile, String> described = file -> "(%s, '%s'::UUID, %d, %d)"
-                .formatted(Sql.string(file.location()), file.id(), file.sequence(), partitionNumber(file));
+        Function<TableFile, String> described = file -> "(%s, '%s'::UUID, %d, %d, %d)"
+                .formatted(
+                        Sql.string(file.location()),
+                        file.id(),
+                        file.sequence(),
+                        partitionNumber(file),
+                        pathNumber(file.listed().entry().getPath()));
         return """
                  ANTI JOIN (
                     SELECT named.file_id, deleted.pos FROM (%s) AS deleted
-                    JOIN (VALUES %s) AS named(file_path, file_id, ordinal, part) USING (file_path, part)
-                    WHERE deleted.ordinal >= named.ordinal
+                    JOIN (VALUES %s) AS named(file_path, file_id, ordinal, part, path) USING (file_path, part)
+                    WHERE deleted.ordinal >= named.ordinal AND deleted.stated IN (0, named.path)
                 ) AS gone ON gone.file_id = data.file_id AND gone.pos = data.place""".formatted(
                         positions.over(deletes, file -> POSITION_COLUMNS.identify(stored(file), file.location())),
                         Sql.list(data, described));
@@ -201,6 +211,11 @@ public final class ReadQuery {
 
     private int partitionNumber(TableFile file) {
         return partitionNumbers.computeIfAbsent(file.partition(), _ -> partitionNumbers.size());
+    }
+
+    /** Zero is for a delete file that does not state its data file. */
+    private int pathNumber(String path) {
+        return path.isEmpty() ? 0 : pathNumbers.computeIfAbsent(path, _ -> pathNumbers.size() + 1);
     }
 
     private StoredColumn layout(TableFile file) {
