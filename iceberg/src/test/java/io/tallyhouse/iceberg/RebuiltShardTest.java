@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
@@ -57,7 +58,7 @@ final class RebuiltShardTest {
         engine.expireSnapshots()
                 .expireOlderThan(Long.MAX_VALUE)
                 .retainLast(41)
-                .cleanExpiredFiles(false)
+                .cleanupLevel(CleanupLevel.NONE)
                 .commit();
         assertThat(lake.engine(table).snapshots()).hasSize(41);
     }

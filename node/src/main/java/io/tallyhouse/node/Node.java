@@ -169,13 +169,7 @@ final class Node implements AutoCloseable {
                 transport,
                 () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
                 housekeeper::backlogs);
-        Set<Role> roles = config.self().roles();
-        if (roles.contains(Role.CATALOG)) {
-            housekeeper.start();
-        }
-        if (roles.contains(Role.WORKER)) {
-            own(Maintenance.start(catalog, objects, clock, roles.contains(Role.CATALOG), settings, metrics));
-        }
+        startUpkeep(housekeeper, catalog, objects);
 
         Gateway.Security security = secrets.forPorts(home.tenants(), clock.checked());
         SignedCredentials credentials = new SignedCredentials(config.secret());
@@ -207,13 +201,7 @@ final class Node implements AutoCloseable {
         own(Gateway.start(
                 config.httpListenAddress(),
                 backend,
-                new NodeView(
-                        cluster,
-                        groups,
-                        () -> isReady(cluster, store),
-                        cluster::stoppedForRequests,
-                        cluster::status,
-                        metrics::scrape),
+                view(cluster, groups, store),
                 security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
@@ -230,6 +218,26 @@ final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         started.close();
+    }
+
+    private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects) {
+        Set<Role> roles = config.self().roles();
+        if (roles.contains(Role.CATALOG)) {
+            housekeeper.start();
+        }
+        if (roles.contains(Role.WORKER)) {
+            own(Maintenance.start(catalog, objects, clock, roles.contains(Role.CATALOG), settings, metrics));
+        }
+    }
+
+    private NodeView view(ClusterService cluster, Groups groups, StoreService store) {
+        return new NodeView(
+                cluster,
+                groups,
+                () -> isReady(cluster, store),
+                cluster::stoppedForRequests,
+                cluster::status,
+                metrics::scrape);
     }
 
     private boolean isReady(ClusterService cluster, StoreService store) {
