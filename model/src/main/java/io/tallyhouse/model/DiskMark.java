@@ -39,6 +39,11 @@ public final class DiskMark implements Closeable {
         return file.read(mark, 0) == Long.BYTES && mark.getLong(0) <= stampOnDisk;
     }
 
+    /** Whether such a directory is an old copy. After a reboot it is neither proved nor disproved. */
+    public boolean disproves(long stampOnDisk) throws IOException {
+        return proves(Long.MAX_VALUE) && !proves(stampOnDisk);
+    }
+
     /** Stamps must never repeat or fall, even across a recovery. */
     public void moveTo(long stamp) throws IOException {
         file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, stamp), 0);

@@ -204,6 +204,8 @@ final class Batch {
                 .toByteArray();
         edit(Section.FEED.key(row.getSequence()), sign > 0, entry);
         if (row.getVote().hasWrite()) {
+            state.setNewestWriteMs(
+                    Math.max(state.getNewestWriteMs(), row.getVote().getWrite().getWrittenAtMs()));
             state.setObjects(state.getObjects() + sign);
             state.setObjectBytes(
                     state.getObjectBytes() + sign * row.getVote().getWrite().getSize());

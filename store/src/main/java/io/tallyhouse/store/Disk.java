@@ -1,6 +1,9 @@
 package io.tallyhouse.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.Closer;
+import io.tallyhouse.cluster.DurableFiles;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.store.format.DiskState;
@@ -10,12 +13,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** One node's data directory, open. */
 record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWriter writer, Closer resources)
         implements Closeable {
-    private static final String FORMAT = "tallyhouse-store 1";
+    private static final String FORMAT = "tallyhouse-store 2";
+    /** It reads as the present one. The number rises because a release that ignored pacts would break them. */
+    private static final String FORMAT_WITHOUT_PACTS = "tallyhouse-store 1";
 
     /** A directory that cannot be proved current is recorded as recovering before anything else is written. */
     static Disk open(Path directory, Coordinator coordinator, Settings settings) {
@@ -63,25 +69,31 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
             return new Batch(index, packs, files, ballots, clock.millis());
         };
         BatchWriter writer = resources.register(new BatchWriter(batches, mark, space));
+        // Beside the directory, so that emptying it on every node does not pass for a new cluster.
+        Path created = directory.resolveSibling(directory.getFileName() + ".created");
+        boolean wasCreated = Files.exists(created);
         if (!current) {
+            boolean lost = isNew || mark.disproves(found.getStamp());
+            long blankId = isNew && !wasCreated ? ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE) : 0;
             writer.commit(batch -> batch.state()
                     .setRecovering(true)
-                    .setStartedEmpty(isNew || found.getStartedEmpty())
+                    .setLost(lost || found.getLost())
+                    .setBlankId(lost ? blankId : found.getBlankId())
                     .setOwnerFingerprint(fingerprint)
                     .setScrubEndedAtMs(isNew ? clock.millis() : found.getScrubEndedAtMs()));
+        }
+        if (!wasCreated) {
+            DurableFiles.replace(created, new byte[0]);
         }
         return new Disk(index, packs, files, space, writer, resources);
     }
 
     private static void checkFormat(Path directory) throws IOException {
         Path file = directory.resolve("FORMAT");
-        if (!Files.exists(file) || Files.size(file) == 0) {
-            Files.writeString(file, FORMAT + "\n");
-            Directories.sync(file);
-            Directories.sync(directory);
-        }
-        String format = Files.readString(file).strip();
-        if (!format.equals(FORMAT)) {
+        String format = Files.exists(file) ? Files.readString(file).strip() : "";
+        if (format.isEmpty() || format.equals(FORMAT_WITHOUT_PACTS)) {
+            DurableFiles.replace(file, (FORMAT + "\n").getBytes(UTF_8));
+        } else if (!format.equals(FORMAT)) {
             throw new IOException(
                     "%s has the format '%s'; this release reads '%s'".formatted(directory, format, FORMAT));
         }

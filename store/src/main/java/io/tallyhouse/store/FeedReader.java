@@ -28,7 +28,11 @@ record FeedReader(Disk disk, Peers peers, Holdings holdings, String partner) {
             cursor = reached;
             if ((!page.getMore() || pages % PAGES_PER_SAVE == 0)
                     && reached > disk.index().cursorInto(partner)) {
-                holdings.commit(placement, batch -> batch.state().putCursors(partner, reached));
+                holdings.commit(
+                        placement,
+                        batch -> batch.state()
+                                .putCursors(
+                                        partner, Math.max(reached, batch.state().getCursorsOrDefault(partner, 0))));
             }
             if (!page.getMore()) {
                 return page;

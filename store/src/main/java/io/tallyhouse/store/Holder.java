@@ -5,9 +5,11 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
@@ -19,8 +21,9 @@ final class Holder {
     private final Closer resources = Closer.create();
     private final Jobs jobs = new Jobs();
     private final Recovery recovery;
+    private final Pacts pacts;
+    private final Reporter reporter;
     private final Disk disk;
-
     private final Arrivals arrivals;
     private final Duration pause;
 
@@ -43,10 +46,13 @@ final class Holder {
         Copies copies = new Copies(disk, meters);
         Acknowledgements acknowledgements = new Acknowledgements(coordinator::partners);
         Holdings holdings = new Holdings(disk, coordinator);
-        recovery = new Recovery(disk, coordinator, acceptor, holdings);
+        RollCall rollCall = new RollCall(disk.index(), coordinator, settings.get(StoreSettings.ABSENCE));
+        recovery = new Recovery(disk, coordinator, acceptor, holdings, rollCall);
         RateLimiter movedRows = RateLimiter.create(settings.get(StoreSettings.MOVE_RATE));
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
         arrivals = new Arrivals(disk, coordinator, holdings, repairer);
+        pacts = new Pacts(disk, coordinator, holdings, rollCall, repairer);
+        reporter = new Reporter(disk.index(), coordinator, rollCall, recovery, pacts);
         Requests requests = new Requests(
                 disk,
                 coordinator,
@@ -54,6 +60,8 @@ final class Holder {
                 acceptor,
                 copies,
                 recovery,
+                pacts,
+                reporter,
                 refiller,
                 acknowledgements,
                 indexThreads,
@@ -63,6 +71,7 @@ final class Holder {
         Sweeper sweeper = new Sweeper(disk, acknowledgements);
         StoreMetrics metrics = new StoreMetrics(meters, coordinator.clock());
         metrics.watch(disk, sweeper);
+        metrics.watchStanding(disk.index(), this::isCaughtUp);
         Partners partners = new Partners(coordinator, jobs, metrics, partner -> {
             FeedReader feed = new FeedReader(disk, coordinator.peers(), holdings, partner);
             metrics.watchPartner(partner, disk.index(), acknowledgements);
@@ -74,7 +83,7 @@ final class Holder {
         jobs.repeat("evict", pause, new Evictor(disk, coordinator, holdings, acceptor, movedRows)::evictAll);
         onceCaughtUp("arrivals", arrivals::copyRows);
         onceCaughtUp("review", arrivals::review);
-        jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
+        keepStanding(rollCall);
         jobs.repeat("space", pause, disk.space()::refresh);
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
@@ -86,7 +95,11 @@ final class Holder {
     }
 
     boolean isCaughtUp() {
-        return recovery.isCaughtUp();
+        return recovery.isCaughtUp() && pacts.isCounted();
+    }
+
+    List<Stoppage> stoppages() {
+        return reporter.stoppages();
     }
 
     boolean isWritable() {
@@ -94,11 +107,12 @@ final class Holder {
     }
 
     Map<Integer, Long> completeGroups() {
-        return isCaughtUp() ? arrivals.complete() : Map.of();
+        return recovery.isCaughtUp() ? arrivals.complete() : Map.of();
     }
 
     void vouch() {
         recovery.vouch();
+        pacts.waiveTheSilent();
     }
 
     void close() {
@@ -109,9 +123,21 @@ final class Holder {
         }
     }
 
+    private void keepStanding(RollCall rollCall) {
+        jobs.repeat("roll-call", RollCall.PAUSE, rollCall::callAll);
+        jobs.repeat("stoppages", RollCall.PAUSE, reporter::refresh);
+        jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
+        onceCaughtUp("pacts", RECOVERY_PAUSE, pacts::advance);
+        onceCaughtUp("settle", RECOVERY_PAUSE, pacts::settle);
+    }
+
     private void onceCaughtUp(String name, Jobs.Job job) {
-        jobs.repeat(name, pause, () -> {
-            if (isCaughtUp()) {
+        onceCaughtUp(name, pause, job);
+    }
+
+    private void onceCaughtUp(String name, Duration between, Jobs.Job job) {
+        jobs.repeat(name, between, () -> {
+            if (recovery.isCaughtUp()) {
                 job.run();
             }
         });

@@ -1,6 +1,9 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.cluster.Assignment;
+import io.tallyhouse.store.format.Pact;
+import io.tallyhouse.store.format.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -22,8 +25,26 @@ record Holders(List<String> members, List<String> target, List<String> all, long
         return isMajority(members, counted) && isMajority(target, counted);
     }
 
-    boolean haveAnswered(Map<String, ?> answers) {
-        return isQuorum(answers::containsKey);
+    boolean haveAnswered(Map<String, Response> answers) {
+        return isQuorum(counted(answers)::containsKey);
+    }
+
+    /** Leaves out the answer of a node that one of the others keeps out of this group. */
+    Map<String, Response> counted(Map<String, Response> answers) {
+        Map<String, Response> counted = answers;
+        for (Map.Entry<String, Response> answer : answers.entrySet()) {
+            for (Pact pact : answer.getValue().getPactsList()) {
+                if (all.contains(answer.getKey()) && areBoundBy(pact)) {
+                    counted = Maps.filterKeys(counted, node -> !node.equals(pact.getAbsentee()));
+                }
+            }
+        }
+        return counted;
+    }
+
+    /** For a pact of one of these nodes. */
+    boolean areBoundBy(Pact pact) {
+        return all.contains(pact.getPartner()) && all.contains(pact.getAbsentee());
     }
 
     /** Those that a newcomer copies from: the members that stay, or all if those are no majority. */

@@ -104,7 +104,7 @@ final class Holdings {
         boolean member = !group.isArriving(self);
         if (member) {
             // It became one with rows that this disk lacks, so the disk is empty or old, whatever anyone vouches.
-            batch.state().setRecovering(true).setStartedEmpty(true).clearCursors();
+            batch.state().setRecovering(true).setLost(true).clearCursors();
         }
         return Tenure.newBuilder()
                 .setJoinedIn(joinedIn(group))

@@ -1,6 +1,5 @@
 package io.tallyhouse.store;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Request;
@@ -24,7 +23,13 @@ final class Lister {
     private static final Comparator<ByteString> BYTE_ORDER = ByteString.unsignedLexicographicalComparator();
 
     /** A page from each of enough nodes, all of which went by this placement. */
-    private record Pages(Placement placement, Map<String, Response> byNode) {}
+    private record Pages(Placement placement, Map<String, Response> byNode) {
+        List<String> countedOf(Holders holders) {
+            return holders.all().stream()
+                    .filter(holders.counted(byNode)::containsKey)
+                    .toList();
+        }
+    }
 
     private final Coordinator coordinator;
     private final Checker checker;
@@ -66,7 +71,7 @@ final class Lister {
                     .setScan(scan)
                     .build();
             Replies replies = coordinator.peers().askAll(placement.nodes(), request);
-            if (replies.awaitUntil(pages -> placement.isCoveredBy(pages.keySet()), deadline.remainingNanos())) {
+            if (replies.awaitUntil(pages -> placement.isCoveredBy(pages), deadline.remainingNanos())) {
                 return new Pages(placement, replies.answers());
             }
             deadline.pauseOrThrow(replies.shortfall());
@@ -87,11 +92,12 @@ final class Lister {
     private Map<String, Optional<Write>> resolve(Map<ByteString, Map<String, Vote>> votes, Pages pages) {
         Map<String, Optional<Write>> writes = new LinkedHashMap<>();
         List<String> undecided = new ArrayList<>();
+        Map<Holders, List<String>> counted = new HashMap<>();
         votes.forEach((keyBytes, byNode) -> {
             String key = keyBytes.toStringUtf8();
             Holders holders = pages.placement().holders(key);
             Map<String, Vote> cast = Maps.toMap(
-                    Iterables.filter(holders.all(), pages.byNode()::containsKey),
+                    counted.computeIfAbsent(holders, pages::countedOf),
                     node -> byNode.getOrDefault(node, Vote.getDefaultInstance()));
             Tally tally = new Tally(cast, holders);
             writes.put(key, tally.write());

@@ -53,6 +53,10 @@ final class Peers {
         return transport.self();
     }
 
+    boolean isConnected(String node) {
+        return transport.isConnected(node);
+    }
+
     /** Answers this node's calls and the others' with {@code handler}, which must not block. */
     void serve(BiFunction<String, Request, CompletableFuture<Response>> handler) {
         local = handler;
@@ -122,7 +126,7 @@ final class Peers {
     // A commit's look-up must not queue behind anything large.
     private static Service serviceFor(Request request) {
         return switch (request.getKindCase()) {
-            case LOOKUP, REFILL, FENCE -> Service.STORE_CONTROL;
+            case LOOKUP, REFILL, FENCE, ROLL_CALL, REBUILD -> Service.STORE_CONTROL;
             case PREPARE -> request.getPrepare().getKeysCount() == 1 ? Service.STORE_CONTROL : Service.STORE_DATA;
             default -> Service.STORE_DATA;
         };

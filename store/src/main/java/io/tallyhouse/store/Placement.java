@@ -8,7 +8,9 @@ import com.google.common.hash.Hashing;
 import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterMap;
+import io.tallyhouse.store.format.Response;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -72,19 +74,34 @@ final class Placement {
         return nodes;
     }
 
+    /** Those that hold a group, and are not just arriving. */
+    Set<String> members() {
+        return holderSets.stream()
+                .flatMap(holders -> holders.members().stream())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    List<Holders> holderSetsOf(String node) {
+        return holderSets.stream()
+                .filter(holders -> holders.all().contains(node))
+                .toList();
+    }
+
     /** The other nodes that hold some of what this one holds. */
     Set<String> partnersOf(String node) {
-        return others(node, Holders::all);
+        return holderSetsOf(node).stream()
+                .flatMap(holders -> holders.all().stream())
+                .filter(other -> !other.equals(node))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
-    /** The partners that may share a vote with the node alone. A newcomer's votes all have one who stays. */
-    Set<String> witnessesOf(String node) {
-        return others(node, holders -> holders.members().contains(node) ? holders.all() : holders.target());
+    boolean sharesAGroup(String... together) {
+        return holderSets.stream().anyMatch(holders -> holders.all().containsAll(List.of(together)));
     }
 
-    /** Whether these nodes include a quorum of every key's holders. */
-    boolean isCoveredBy(Set<String> some) {
-        return holderSets.stream().allMatch(holders -> holders.isQuorum(some::contains));
+    /** Whether these answers include a quorum of every key's holders. */
+    boolean isCoveredBy(Map<String, Response> answers) {
+        return holderSets.stream().allMatch(holders -> holders.haveAnswered(answers));
     }
 
     /** Changes if the node's identity changes, or the group of any key. */
@@ -104,13 +121,5 @@ final class Placement {
                         .toList();
         Concurrently.forEach(
                 batches, CONCURRENT_BATCHES, batch -> action.accept(holders(keyOf.apply(batch.getFirst())), batch));
-    }
-
-    private Set<String> others(String node, Function<Holders, List<String>> ofGroup) {
-        return holderSets.stream()
-                .filter(holders -> holders.all().contains(node))
-                .flatMap(holders -> ofGroup.apply(holders).stream())
-                .filter(other -> !other.equals(node))
-                .collect(Collectors.toUnmodifiableSet());
     }
 }

@@ -1,46 +1,69 @@
 package io.tallyhouse.store;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Keys;
+import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
-import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Standing;
 import io.tallyhouse.store.format.Vote;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings back a node that may have lost writes. A majority that it was part of has one other member, so it must hear
- * from all its partners; they answer even while they recover themselves. It copies only votes, and bytes follow.
+ * Brings back a node that may have lost writes, from the feeds of its {@link Witnesses}. They answer even while they
+ * recover themselves. It copies only votes, and bytes follow.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     /** Covers ballots that only this node had heard of, drawn from a clock a little ahead of all the partners'. */
     private static final long FENCE_MARGIN = BallotClock.SECOND;
 
+    /** Why this node has had too few witnesses, and since when. */
+    record Wait(long sinceNanos, List<String> silent, List<String> lost) {}
+
+    private record Fenced(long placementVersion, Set<String> partners) {}
+
     private final Disk disk;
     private final Coordinator coordinator;
     private final Peers peers;
     private final Acceptor acceptor;
     private final Holdings holdings;
+    private final RollCall rollCall;
+    private final Set<String> examinedBy = ConcurrentHashMap.newKeySet();
     private volatile boolean freeOfDeletedRows;
-    /** The version of the placement whose partners have been fenced. */
-    private long fencedIn;
+    private volatile @Nullable Wait wait = new Wait(System.nanoTime(), List.of(), List.of());
+    /** Set by a rebuild: the partners that it goes on without. */
+    private volatile @Nullable Set<String> forgone;
 
-    Recovery(Disk disk, Coordinator coordinator, Acceptor acceptor, Holdings holdings) {
+    private Fenced fenced = new Fenced(0, Set.of());
+
+    Recovery(Disk disk, Coordinator coordinator, Acceptor acceptor, Holdings holdings, RollCall rollCall) {
         this.holdings = holdings;
         this.disk = disk;
         this.coordinator = coordinator;
         this.peers = coordinator.peers();
         this.acceptor = acceptor;
+        this.rollCall = rollCall;
         this.freeOfDeletedRows = isCaughtUp();
+    }
+
+    static Request inspect(Placement placement, List<String> keys) {
+        return Request.newBuilder()
+                .setEpoch(placement.version())
+                .setInspect(Keys.newBuilder().addAllKeys(keys))
+                .build();
     }
 
     boolean isCaughtUp() {
@@ -56,23 +79,91 @@ final class Recovery {
         require(freeOfDeletedRows);
     }
 
-    /** Throws if a partner does not answer; the next call goes on from there. */
+    Optional<Wait> waiting() {
+        return isCaughtUp() ? Optional.empty() : Optional.ofNullable(wait);
+    }
+
+    /** The partners whose cursors this disk has been held against. */
+    Set<String> examinedBy() {
+        return Set.copyOf(examinedBy);
+    }
+
+    /** Returns if there are too few witnesses, and throws if one fails; the next call goes on from there. */
     synchronized void catchUp() {
         if (isCaughtUp()) {
             return;
         }
         Placement placement = holdings.aligned();
-        Set<String> witnesses = placement.witnessesOf(peers.self());
-        if (fencedIn != placement.version()) {
+        Map<String, Report> reports = rollCall.reports();
+        reports.forEach(this::examine);
+        DiskState state = disk.index().state();
+        Founding founding = new Founding(peers.self(), state, placement, reports);
+        Optional<Map<String, Long>> founders = founding.founders();
+        if (founders.isPresent()) {
+            resume(placement, next -> next.putAllFounders(founders.get()));
+            return;
+        }
+        Set<String> without = forgone;
+        Witnesses witnesses = without == null
+                ? Witnesses.choose(peers.self(), state, placement, reports)
+                : Witnesses.allBut(without, peers.self(), state, placement, reports);
+        if (witnesses.areComplete()) {
+            wait = null;
+            recoverFrom(placement, witnesses);
+        } else {
+            Wait before = wait;
+            wait = new Wait(
+                    before == null ? System.nanoTime() : before.sinceNanos(),
+                    witnesses.silent(),
+                    founding.isPossible() ? List.of() : witnesses.lost());
+        }
+    }
+
+    /** Takes the operator's word that the disk is no old copy, unless it is known to have lost data. */
+    synchronized void vouch() {
+        holdings.enrol();
+        if (disk.index().state().getLost()) {
+            LOG.warn("The store's disk is known to be empty or old, so nobody can vouch for it");
+        } else if (!isCaughtUp()) {
+            resume(holdings.aligned(), _ -> {});
+            LOG.warn("The store takes the operator's word that its disk has lost nothing");
+        }
+    }
+
+    /** Takes the operator's word that the copies which are left will do. */
+    void rebuildWithout(List<String> unheard) {
+        if (!isCaughtUp()) {
+            forgone = Set.copyOf(unheard);
+            LOG.warn("The store goes on from the copies that are left, on an operator's word");
+        }
+    }
+
+    /** A partner that has read further in this node's feed than the disk has it shows the disk to be old. */
+    private void examine(String partner, Report report) {
+        DiskState state = disk.index().state();
+        if (report.getCursor() > state.getLastSequence() && (!state.getLost() || state.getBlankId() != 0)) {
+            disk.writer().commit(batch -> batch.state().setLost(true).clearBlankId());
+            LOG.warn("The store's disk is empty or old: {} has seen writes that it lacks", partner);
+        }
+        examinedBy.add(partner);
+    }
+
+    private void recoverFrom(Placement placement, Witnesses witnesses) {
+        Map<String, Report> copied = witnesses.copied();
+        Map<String, Report> intact = Maps.filterValues(copied, report -> report.getStanding() != Standing.LOST);
+        Fenced needed =
+                new Fenced(placement.version(), Set.copyOf(witnesses.fenced().keySet()));
+        if (!fenced.equals(needed)) {
             // Rounds that counted on this node's lost promises and votes must fail, or show in the partners' feeds.
-            fence(placement, 0);
+            fence(needed, 0);
             long ballot = coordinator.ballots().next() + FENCE_MARGIN;
             acceptor.raiseFloor(ballot);
-            dropDeletedRows(placement, fence(placement, ballot));
+            Map<String, Response> fences = Maps.filterKeys(fence(needed, ballot), copied::containsKey);
+            new DeletedRows(disk, peers, placement, fences, intact.keySet()).dropAll();
             freeOfDeletedRows = true;
-            fencedIn = placement.version();
+            fenced = needed;
         }
-        for (String partner : witnesses) {
+        for (String partner : copied.keySet()) {
             // To the very end: a key that is voted on meanwhile moves there.
             new FeedReader(disk, peers, holdings, partner)
                     .readThrough(
@@ -80,85 +171,43 @@ final class Recovery {
                             Long.MAX_VALUE,
                             entries -> adopt(placement, partner, disk.index().missed(entries)));
         }
-        resume(placement);
-        LOG.info("The store has caught up with {}", witnesses);
+        copied.forEach(this::requireUnchanged);
+        resume(placement, state -> {
+            List<Pact> pacts = Pacts.inherited(peers.self(), state.getPactsList(), intact, state.getLastSequence());
+            state.clearPacts().addAllPacts(pacts);
+        });
+        LOG.info("The store has caught up with {}", copied.keySet());
     }
 
-    /** Takes the operator's word that the disk is no old copy, unless it is known to have started empty. */
-    synchronized void vouch() {
-        holdings.enrol();
-        if (disk.index().state().getStartedEmpty()) {
-            LOG.warn("The store's disk started empty, so it must hear from {} in any case", coordinator.partners());
-        } else if (!isCaughtUp()) {
-            Placement placement = holdings.aligned();
-            freeOfDeletedRows = true;
-            resume(placement);
-            LOG.warn("The store takes the operator's word that its disk has lost nothing");
+    /** Or the feed that was copied may not be that of the disk which was chosen. */
+    private void requireUnchanged(String partner, Report before) {
+        Report now = peers.ask(partner, RollCall.question()).getReport();
+        if (now.getRun() != before.getRun()
+                || (now.getStanding() == Standing.LOST && before.getStanding() != Standing.LOST)) {
+            throw Failure.UNAVAILABLE.because(partner + " is no longer the witness that it was");
         }
     }
 
-    private void resume(Placement placement) {
+    private void resume(Placement placement, Consumer<DiskState.Builder> change) {
         acceptor.raiseFloor(coordinator.ballots().next());
         holdings.commit(placement, batch -> {
             batch.advanceFeed();
-            batch.state().setRecovering(false).setStartedEmpty(false);
+            change.accept(batch.state().setRecovering(false).setLost(false).clearBlankId());
         });
+        freeOfDeletedRows = true;
+        forgone = null;
+        wait = null;
     }
 
-    private Map<String, Response> fence(Placement placement, long ballot) {
-        Set<String> witnesses = placement.witnessesOf(peers.self());
+    private Map<String, Response> fence(Fenced whom, long ballot) {
         Replies replies = peers.askAll(
-                witnesses,
+                whom.partners(),
                 Request.newBuilder()
-                        .setEpoch(placement.version())
+                        .setEpoch(whom.placementVersion())
                         .setFence(ballot)
                         .build());
-        replies.gather(witnesses.size(), coordinator.timeout().toNanos());
+        replies.gather(whom.partners().size(), coordinator.timeout().toNanos());
         return replies.answers();
-    }
-
-    /** Scans every row, but only if the disk is older than a tombstone that has been purged. */
-    private void dropDeletedRows(Placement placement, Map<String, Response> partners) {
-        Index index = disk.index();
-        if (partners.entrySet().stream()
-                .noneMatch(partner -> partner.getValue().getPurgedThrough() > index.cursorInto(partner.getKey()))) {
-            return;
-        }
-        List<Map.Entry<String, Row>> rows = index.rows("", "", Placement.BATCH_KEYS);
-        while (!rows.isEmpty()) {
-            placement.inBatches(
-                    rows, Map.Entry::getKey, (holders, batch) -> dropDeleted(placement, holders, batch, partners));
-            rows = index.rows("", rows.getLast().getKey(), Placement.BATCH_KEYS);
-        }
-        // This node never had those tombstones, but must still warn a partner that comes back older than they are.
-        disk.writer().commit(batch -> batch.state().setPurgedThrough(batch.advanceFeed()));
-    }
-
-    // A row was deleted if no partner has it though one has followed the feed past it. Any other may be the last copy.
-    private void dropDeleted(
-            Placement placement, Holders holders, List<Map.Entry<String, Row>> rows, Map<String, Response> partners) {
-        List<String> others =
-                holders.all().stream().filter(partners::containsKey).toList();
-        // A newcomer's cursor has passed over rows that were not yet its to copy.
-        long followedThrough = others.stream()
-                .filter(holders.members()::contains)
-                .mapToLong(other -> requireNonNull(partners.get(other)).getCursor())
-                .max()
-                .orElse(0);
-        Replies replies = peers.askAll(others, inspect(placement, Lists.transform(rows, Map.Entry::getKey)));
-        replies.gather(others.size(), Long.MAX_VALUE);
-        disk.writer().commit(batch -> {
-            for (int position = 0; position < rows.size(); position++) {
-                long sequence = rows.get(position).getValue().getSequence();
-                if (sequence <= followedThrough
-                        && Tally.of(replies.answers(), position, holders)
-                                        .latest()
-                                        .getBallot()
-                                == 0) {
-                    batch.forget(rows.get(position).getKey(), sequence);
-                }
-            }
-        });
     }
 
     private void adopt(Placement placement, String partner, List<String> keys) {
@@ -178,13 +227,6 @@ final class Recovery {
                 batch.vote(vote.getBallot(), proposal.build());
             }
         });
-    }
-
-    private static Request inspect(Placement placement, List<String> keys) {
-        return Request.newBuilder()
-                .setEpoch(placement.version())
-                .setInspect(Keys.newBuilder().addAllKeys(keys))
-                .build();
     }
 
     private static void require(boolean ready) {

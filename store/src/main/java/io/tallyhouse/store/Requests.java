@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -7,6 +8,7 @@ import io.tallyhouse.store.format.Append;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Feed;
 import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Read;
 import io.tallyhouse.store.format.Reads;
 import io.tallyhouse.store.format.Request;
@@ -31,6 +33,8 @@ record Requests(
         Acceptor acceptor,
         Copies copies,
         Recovery recovery,
+        Pacts pacts,
+        Reporter reporter,
         Refiller refiller,
         Acknowledgements acknowledgements,
         DiskThreads indexThreads,
@@ -46,13 +50,20 @@ record Requests(
         return switch (request.getKindCase()) {
             case LOOKUP -> {
                 List<String> keys = request.getLookup().getKeysList();
-                yield guarded(() -> admit.accept(keys), () -> acceptor.votes(keys, Response.newBuilder()));
+                yield guarded(() -> admit.accept(keys), () -> acceptor.votes(keys, Response.newBuilder()))
+                        .thenApply(votes -> withPacts(votes, keys::getFirst));
             }
             case PREPARE ->
                 guarded(
-                        () -> admit.accept(request.getPrepare().getKeysList()),
-                        () -> acceptor.prepare(request.getPrepare()));
-            case ACCEPT -> acceptor.accept(request.getAccept(), admit);
+                                () -> admit.accept(request.getPrepare().getKeysList()),
+                                () -> acceptor.prepare(request.getPrepare()))
+                        .thenApply(votes ->
+                                withPacts(votes, () -> request.getPrepare().getKeys(0)));
+            case ACCEPT ->
+                acceptor.accept(request.getAccept(), admit)
+                        .thenApply(grants -> withPacts(
+                                grants,
+                                () -> request.getAccept().getProposals(0).getKey()));
             case SCAN ->
                 inPlacement(epoch, _ -> {
                     recovery.requireCaughtUp();
@@ -74,8 +85,26 @@ record Requests(
             case INSPECT ->
                 inPlacement(epoch, _ -> acceptor.votes(request.getInspect().getKeysList(), Response.newBuilder()));
             case FENCE -> inPlacement(epoch, _ -> fence(from, request.getFence()));
+            case ROLL_CALL -> CompletableFuture.completedFuture(reporter.answer(from, request.getRollCall()));
+            case REBUILD -> {
+                recovery.rebuildWithout(request.getRebuild().getUnheardList());
+                pacts.waiveTheSilent();
+                yield CompletableFuture.completedFuture(DONE);
+            }
             case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the store request");
         };
+    }
+
+    /** Read after the votes, so each of those either is in the feed before a pact or is answered with it. */
+    private Response withPacts(Response response, Supplier<String> anyKey) {
+        List<Pact> halves = disk.index().state().getPactsList();
+        if (halves.isEmpty()) {
+            return response;
+        }
+        Holders holders = coordinator.placement().holders(anyKey.get());
+        return response.toBuilder()
+                .addAllPacts(Iterables.filter(halves, holders::areBoundBy))
+                .build();
     }
 
     /** Checks afterwards too, since the rows of a group that has left meanwhile may have been dropped. */
@@ -103,7 +132,7 @@ record Requests(
         List<Map.Entry<String, Row>> rows = disk.index().rows(scan.getPrefix(), scan.getAfter(), scan.getLimit());
         Response.Builder page = Response.newBuilder().setMore(rows.size() == scan.getLimit());
         rows.forEach(row -> page.addKeys(row.getKey()).addVotes(row.getValue().getVote()));
-        return page.build();
+        return page.addAllPacts(disk.index().state().getPactsList()).build();
     }
 
     private Response read(Read read) {

@@ -8,6 +8,7 @@ import io.tallyhouse.model.FlushWatch;
 import io.tallyhouse.store.format.FeedEntry;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A holder's sizes, and its backlogs with the age of the oldest item in each. */
@@ -24,7 +25,6 @@ final class StoreMetrics {
         Index index = disk.index();
         gauge("store.objects", Tags.empty(), () -> index.state().getObjects());
         gauge("store.object.bytes", Tags.empty(), () -> index.state().getObjectBytes());
-        gauge("store.recovering", Tags.empty(), () -> index.state().getRecovering() ? 1 : 0);
         gauge("store.disk.full", Tags.empty(), () -> disk.space().isFull() ? 1 : 0);
         gauge("store.disk.failing", Tags.empty(), () -> disk.writer().isFailing() ? 1 : 0);
         gauge(
@@ -45,6 +45,16 @@ final class StoreMetrics {
                         .mapToLong(Packs.Use::garbageBytes)
                         .sum());
         age("store.scrub", Tags.empty(), () -> Optional.of(index.state().getScrubEndedAtMs()));
+    }
+
+    void watchStanding(Index index, BooleanSupplier caughtUp) {
+        gauge("store.recovering", Tags.empty(), () -> caughtUp.getAsBoolean() ? 0 : 1);
+        gauge(
+                "store.pacts.settled",
+                Tags.empty(),
+                () -> index.state().getPactsList().stream()
+                        .filter(Pacts::isSettled)
+                        .count());
     }
 
     /** What a partner has yet to confirm. This node reports it, so it shows while the partner is down. */

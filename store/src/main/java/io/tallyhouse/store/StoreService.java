@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** The object store on one node: a client always, and a holder of copies if it has the role. */
 public final class StoreService implements AutoCloseable {
     private final ObjectStore objects;
+    private final Rebuilder rebuilder;
     private final @Nullable Holder holder;
 
-    private StoreService(ObjectStore objects, @Nullable Holder holder) {
-        this.objects = objects;
+    private StoreService(Coordinator coordinator, @Nullable Holder holder) {
+        this.objects = new ReplicatedStore(coordinator);
+        this.rebuilder = new Rebuilder(coordinator);
         this.holder = holder;
     }
 
@@ -42,14 +44,14 @@ public final class StoreService implements AutoCloseable {
                 .isPresent()) {
             holder = new Holder(Disk.open(directory, coordinator, settings), coordinator, settings, meters);
         }
-        return new StoreService(new ReplicatedStore(coordinator), holder);
+        return new StoreService(coordinator, holder);
     }
 
     public ObjectStore objects() {
         return objects;
     }
 
-    /** False while this node may have lost writes, and so takes no part in any decision. */
+    /** False while this node may have lost writes or its partners keep it out, and so it cannot stand in for another. */
     public boolean isCaughtUp() {
         return holder == null || holder.isCaughtUp();
     }
@@ -71,19 +73,19 @@ public final class StoreService implements AutoCloseable {
         }
     }
 
-    /** Why this node keeps its placement groups from serving. Empty during an ordinary short recovery. */
+    /** Why some of this node's placement groups do not serve. Empty during an ordinary short recovery. */
     public List<Stoppage> stoppages() {
-        return List.of();
+        return holder == null ? List.of() : holder.stoppages();
     }
 
-    /** What {@link #rebuild} would do. Empty if nothing is stopped for a lost majority. */
+    /** What {@link #rebuild} would do. Empty if nothing is stopped; it fails unless a majority of each group answers. */
     public CompletableFuture<Optional<RebuildPlan>> planRebuild() {
-        return CompletableFuture.completedFuture(Optional.empty());
+        return CompletableFuture.supplyAsync(rebuilder::plan, Thread::startVirtualThread);
     }
 
-    /** Has the groups that lost a majority go on from all the copies that are left, and returns what it did. */
+    /** Has the stopped groups go on from all the copies that are left, and returns what it did. */
     public CompletableFuture<Optional<RebuildPlan>> rebuild() {
-        return planRebuild();
+        return CompletableFuture.supplyAsync(rebuilder::rebuild, Thread::startVirtualThread);
     }
 
     @Override

@@ -8,6 +8,10 @@ import java.util.List;
 public final class StoreSettings {
     public static final Setting<Duration> REQUEST_TIMEOUT = Setting.millis(
             "store.request-timeout-ms", 5_000, "How long a store call waits without progress for a majority of nodes");
+    public static final Setting<Duration> ABSENCE = Setting.millis(
+            "store.absence-ms",
+            1_500,
+            "How long a node is down before it is recorded as out; 6 times that if it only hangs");
     public static final Setting<Long> RESERVED_BYTES =
             Setting.bytes("store.reserved-bytes", 1L << 30, "Free disk space below which a node takes no new objects");
     public static final Setting<Duration> MAINTENANCE_INTERVAL = Setting.millis(
@@ -27,6 +31,7 @@ public final class StoreSettings {
 
     public static final List<Setting<?>> ALL = List.of(
             REQUEST_TIMEOUT,
+            ABSENCE,
             RESERVED_BYTES,
             MAINTENANCE_INTERVAL,
             REPAIR_RATE,

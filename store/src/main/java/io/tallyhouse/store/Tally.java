@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 /** What some of a key's holders have voted, by node. */
 record Tally(Map<String, Vote> votes, Holders holders) {
     static Tally of(Map<String, Response> answers, int position, Holders holders) {
-        return new Tally(Maps.transformValues(answers, answer -> answer.getVotes(position)), holders);
+        return new Tally(Maps.transformValues(holders.counted(answers), answer -> answer.getVotes(position)), holders);
     }
 
     static boolean isFor(Vote vote, long writeId) {
@@ -19,7 +19,7 @@ record Tally(Map<String, Vote> votes, Holders holders) {
     }
 
     boolean isOfQuorum() {
-        return holders.haveAnswered(votes);
+        return holders.isQuorum(votes::containsKey);
     }
 
     boolean isOfAll() {

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import static io.tallyhouse.model.Stoppage.Cause.MAJORITY_LOST;
 import static io.tallyhouse.store.TestCluster.CLIENT;
 import static io.tallyhouse.store.TestCluster.assertFails;
 import static io.tallyhouse.store.TestCluster.bytes;
@@ -73,18 +74,19 @@ class RecoveryTest extends ThreeNodeTest {
 
         cluster.restart("b");
 
-        assertThat(cluster.service("b").isCaughtUp()).isTrue();
         assertThat(cluster.via("b").stat("k")).contains(object);
         assertThat(cluster.put("b", "next", bytes(1, 1)).size()).isEqualTo(1);
+        cluster.awaitCaughtUp("b");
     }
 
     @Test
     void anOperatorCanVouchForARebootedDiskButNotForAnEmptyOne() throws IOException {
+        keepNobodyOut();
         cluster.stop("c");
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
         cluster.powerOff("b");
         cluster.start("b");
-        assertThat(cluster.service("b").isCaughtUp()).isFalse();
+        assertFails(Failure.UNAVAILABLE, "b: catching up", () -> impatient().stat("k"));
 
         cluster.service("b").vouch();
         assertThat(cluster.via("b").stat("k")).contains(object);
@@ -94,11 +96,12 @@ class RecoveryTest extends ThreeNodeTest {
         cluster.start("b");
         cluster.restart("b");
         cluster.service("b").vouch();
-        assertThat(cluster.service("b").isCaughtUp()).isFalse();
+        assertFails(Failure.UNAVAILABLE, "b: catching up", () -> impatient().stat("k"));
     }
 
     @Test
-    void aRebootOfAllNodesLosesNothingEvenIfOneDiskIsEmpty() throws IOException {
+    void aRebootOfAllNodesWithOneDiskEmptyWaitsForAnOperatorAndLosesNothing() throws IOException {
+        keepNobodyOut();
         List<StoredObject> objects = new ArrayList<>(putMany("a", "first/", 1_500));
         cluster.stop("c");
         objects.addAll(putMany("a", "second/", 100));
@@ -110,6 +113,11 @@ class RecoveryTest extends ThreeNodeTest {
         cluster.wipe("b");
 
         cluster.holders.forEach(cluster::start);
+        // Nothing tells this from a having been rolled back too.
+        cluster.awaitStoppage("b", MAJORITY_LOST, List.of("b"), List.of("a", "c"));
+        assertFails(Failure.UNAVAILABLE, "catching up", () -> impatient().stat("third"));
+        cluster.service("a").vouch();
+        cluster.service("c").vouch();
         cluster.awaitRepaired();
         cluster.stop("a");
 
@@ -143,6 +151,10 @@ class RecoveryTest extends ThreeNodeTest {
 
         cluster.restore("c", old);
         down.forEach(cluster::start);
+        if (down.size() > 1) {
+            cluster.awaitStoppage("c", MAJORITY_LOST, List.of("c"), List.of("a", "b"));
+            cluster.service("c").rebuild().join();
+        }
         cluster.awaitRepaired();
 
         assertThat(cluster.via("c").list("", "", 500)).isEqualTo(kept);
@@ -171,6 +183,19 @@ class RecoveryTest extends ThreeNodeTest {
 
         cluster.stop("b");
         assertThat(cluster.via("c").stat("k")).contains(object);
+    }
+
+    @Test
+    void opensADirectoryOfTheFirstFormatAndRaisesIt() throws IOException {
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        cluster.awaitRepaired();
+        cluster.stop("b");
+        Path format = Files.writeString(cluster.directory("b").resolve("FORMAT"), "tallyhouse-store 1\n");
+
+        cluster.start("b");
+
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+        assertThat(format).hasContent("tallyhouse-store 2");
     }
 
     @Test

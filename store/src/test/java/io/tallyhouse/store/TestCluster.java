@@ -17,6 +17,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Setting;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.format.Request;
@@ -200,6 +201,7 @@ final class TestCluster implements AutoCloseable {
 
     void wipe(String node) throws IOException {
         MoreFiles.deleteRecursively(directory(node));
+        Files.deleteIfExists(root.resolve(node + ".created"));
     }
 
     void restore(String node, Path backup) throws IOException {
@@ -246,6 +248,16 @@ final class TestCluster implements AutoCloseable {
                 .sum();
     }
 
+    /** How many of a node's votes the partner has yet to confirm. */
+    double backlog(String node, String partner) {
+        return runningNode(node)
+                .meters()
+                .get("store.repair.backlog")
+                .tag("partner", partner)
+                .gauge()
+                .value();
+    }
+
     void intercept(Interceptor next) {
         interceptor = next;
     }
@@ -264,6 +276,18 @@ final class TestCluster implements AutoCloseable {
 
     void awaitCaughtUp(String node) {
         eventually(() -> assertThat(service(node).isCaughtUp()).isTrue());
+    }
+
+    /** Waits until each of these has recorded that a node is out, and has exchanged its feed. */
+    void awaitPact(String... survivors) {
+        for (String node : survivors) {
+            eventually(() -> assertThat(metric(node, "store.pacts.settled")).isPositive());
+        }
+    }
+
+    void awaitStoppage(String node, Stoppage.Cause cause, List<String> nodes, List<String> unproven) {
+        eventually(() ->
+                assertThat(service(node).stoppages()).containsExactly(new Stoppage("store", cause, nodes, unproven)));
     }
 
     /** Waits until every node has every vote and every copy, and no tombstone is left. */

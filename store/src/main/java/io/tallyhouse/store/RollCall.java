@@ -1,0 +1,182 @@
+package io.tallyhouse.store;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Report;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Standing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps asking the partners how they stand, and remembers their answers. It never waits for one. */
+final class RollCall {
+    static final Duration PAUSE = Duration.ofMillis(100);
+    /** A call that hangs, as one to a machine without power does, is not waited for any longer. */
+    private static final long REPEAT_NANOS = 1_000_000_000;
+    /** How long an answer stands for the node that gave it. */
+    private static final long MEMORY_NANOS = 2 * REPEAT_NANOS;
+    /** A pause or a cut often ends by itself, and keeping a node out leaves the other two no slack. */
+    private static final int PATIENCE_WHILE_CONNECTED = 6;
+
+    /** @param own what this node had synced when it asked, so the answer is from after that */
+    record Answer(Report report, DiskState own, long askedNanos, long heardNanos) {}
+
+    private static final class Partner {
+        final long metNanos = System.nanoTime();
+        long askedNanos = metNanos;
+        boolean awaited;
+
+        @Nullable
+        Answer answer;
+
+        boolean wasCurrent;
+        long currentNanos = metNanos;
+        boolean absent;
+
+        void heardCurrent() {
+            wasCurrent = true;
+            currentNanos = System.nanoTime();
+            absent = false;
+        }
+    }
+
+    private final Index index;
+    private final Coordinator coordinator;
+    private final long absenceNanos;
+    private final Map<String, Partner> partners = new HashMap<>();
+
+    RollCall(Index index, Coordinator coordinator, Duration absence) {
+        this.index = index;
+        this.coordinator = coordinator;
+        this.absenceNanos = absence.toNanos();
+    }
+
+    static Standing standingOf(DiskState state) {
+        if (!state.getRecovering()) {
+            return Standing.CURRENT;
+        }
+        return state.getLost() ? Standing.LOST : Standing.DOUBTED;
+    }
+
+    /** A question that claims nothing about the node that asks it. */
+    static Request question() {
+        return Request.newBuilder().setRollCall(Standing.DOUBTED).build();
+    }
+
+    void callAll() {
+        DiskState state = index.state();
+        Request request = Request.newBuilder().setRollCall(standingOf(state)).build();
+        for (String node : takeDue(state)) {
+            long askedNanos = System.nanoTime();
+            var _ = coordinator.peers().call(node, request).whenComplete((response, failure) -> {
+                if (failure == null) {
+                    heard(node, new Answer(response.getReport(), state, askedNanos, System.nanoTime()));
+                }
+                ended(node);
+            });
+        }
+    }
+
+    /** The caller's own word shows it to be back sooner than its next answer would. */
+    synchronized void calledBy(String node, Standing standing) {
+        Partner partner = partners.get(node);
+        if (partner != null && standing == Standing.CURRENT) {
+            partner.heardCurrent();
+        }
+    }
+
+    /** Of the nodes that have answered lately. */
+    synchronized Map<String, Answer> answers() {
+        Map<String, Answer> recent = new HashMap<>();
+        partners.forEach((node, partner) -> {
+            Answer answer = partner.answer;
+            if (answer != null && System.nanoTime() - answer.heardNanos() < MEMORY_NANOS) {
+                recent.put(node, answer);
+            }
+        });
+        return recent;
+    }
+
+    Map<String, Report> reports() {
+        return Maps.transformValues(answers(), Answer::report);
+    }
+
+    /** The partners that have lost data, or have been silent or recovering for too long. */
+    synchronized Set<String> absent() {
+        return Set.copyOf(Maps.filterValues(partners, partner -> partner.absent).keySet());
+    }
+
+    /** Not being absent is too little, since a node that has just started finds nobody absent. */
+    synchronized boolean isPresent(String node) {
+        Partner partner = partners.get(node);
+        return partner != null && partner.wasCurrent && !partner.absent;
+    }
+
+    /** Whether the node has had time to answer, and has not. */
+    synchronized boolean isSilent(String node) {
+        return isSilentSince(node, System.nanoTime() - MEMORY_NANOS);
+    }
+
+    synchronized boolean hasAnsweredSince(String node, long nanos) {
+        Partner partner = partners.get(node);
+        return partner != null && partner.answer != null && partner.answer.heardNanos() - nanos > 0;
+    }
+
+    synchronized boolean isSilentSince(String node, long nanos) {
+        Partner partner = partners.get(node);
+        if (partner == null) {
+            return false;
+        }
+        Answer answer = partner.answer;
+        return (answer == null ? partner.metNanos : answer.heardNanos()) - nanos < 0;
+    }
+
+    private synchronized List<String> takeDue(DiskState state) {
+        // Founding needs a word from every node, partner or not.
+        Set<String> nodes = state.getBlankId() == 0
+                ? coordinator.partners()
+                : Sets.difference(
+                        coordinator.placement().nodes(),
+                        Set.of(coordinator.peers().self()));
+        partners.keySet().retainAll(nodes);
+        List<String> due = new ArrayList<>();
+        for (String node : nodes) {
+            Partner partner = partners.computeIfAbsent(node, _ -> new Partner());
+            long patience = coordinator.peers().isConnected(node) ? PATIENCE_WHILE_CONNECTED : 1;
+            partner.absent |= System.nanoTime() - partner.currentNanos > patience * absenceNanos;
+            if (!partner.awaited || System.nanoTime() - partner.askedNanos > REPEAT_NANOS) {
+                partner.awaited = true;
+                partner.askedNanos = System.nanoTime();
+                due.add(node);
+            }
+        }
+        return due;
+    }
+
+    private synchronized void heard(String node, Answer answer) {
+        Partner partner = partners.get(node);
+        if (partner == null || (partner.answer != null && partner.answer.askedNanos() - answer.askedNanos() > 0)) {
+            return;
+        }
+        partner.answer = answer;
+        Standing standing = answer.report().getStanding();
+        if (standing == Standing.CURRENT) {
+            partner.heardCurrent();
+        } else if (answer.askedNanos() - partner.currentNanos > 0) {
+            partner.absent |= standing == Standing.LOST;
+        }
+    }
+
+    private synchronized void ended(String node) {
+        Partner partner = partners.get(node);
+        if (partner != null) {
+            partner.awaited = false;
+        }
+    }
+}
