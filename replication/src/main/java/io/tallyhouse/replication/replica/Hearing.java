@@ -155,12 +155,14 @@ public record Hearing(List<Standing> standings) {
         return attendances().map(kind).flatMap(List::stream).distinct().sorted().toList();
     }
 
+    /** No learner is promoted while it is out, or while its node has a voter. */
     private static Stream<List<Member>> withPromotions(Members members) {
         List<Member> voters = members.getVotersList();
         return Stream.concat(
                 Stream.of(voters),
                 members.getLearnersList().stream()
                         .filter(learner -> !members.getOutList().contains(learner))
+                        .filter(learner -> voters.stream().noneMatch(voter -> MemberPlan.sameNode(voter, learner)))
                         .map(learner -> Stream.concat(voters.stream(), Stream.of(learner))
                                 .toList()));
     }

@@ -78,7 +78,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
                 .toList();
     }
 
-    private static boolean sameNode(Member member, Member other) {
+    static boolean sameNode(Member member, Member other) {
         return member.getNode().equals(other.getNode());
     }
 
@@ -90,14 +90,15 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
     }
 
     /**
-     * A node with two votes would take both with it, so its lost incarnation goes first. Any other voter stays until
-     * after: among the two that would be left, one lost disk would stop the group for good.
+     * A node with two votes would take both with it, so its lost incarnation goes first, unless that would leave
+     * commits on one disk; a {@link Reform} mends such a pair. Any other voter stays until after.
      */
     private Optional<LeaderRequest> promotion(Member learner, Standing leader) {
-        return leader.getCommitted().getVotersList().stream()
+        List<Member> voters = leader.getCommitted().getVotersList();
+        return voters.stream()
                 .filter(voter -> sameNode(voter, learner))
                 .findAny()
-                .map(lost -> removal(leader, lost::equals))
+                .map(lost -> removal(leader, lost::equals).filter(_ -> voters.size() > 2))
                 .orElseGet(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted()));
     }
 
