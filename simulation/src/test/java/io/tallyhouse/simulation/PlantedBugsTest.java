@@ -37,6 +37,11 @@ class PlantedBugsTest {
                 "state.setRecovering(true)",
                 "state",
                 "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
+        TAKES_A_LOST_DISK_FOR_A_WITNESS(
+                "replication/replica/Attendance",
+                "lost.size() + knownOld.size() + Math.min(doubtful.size(), minority)",
+                "Math.min(lost.size() + knownOld.size() + doubtful.size(), minority)",
+                "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
         FORGETS_THE_NEWEST_REQUEST_KEY(
                 "catalog/table/state/RequestKeys",
                 "> table.row.getNewestKeyMs()",

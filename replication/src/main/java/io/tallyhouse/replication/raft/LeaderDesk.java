@@ -169,7 +169,10 @@ final class LeaderDesk {
     private CompletableFuture<Reply> change(MemberChange change) {
         Reply failed = Replies.failure(
                 Failure.UNKNOWN, "the membership change of group " + context.group() + " was not confirmed");
-        if (handover.isUnderWay() || !change.getMembers().equals(Models.members(node.getCommittedMembers()))) {
+        // With its own removal in its log it could not stand again, though that log may be the only one that can win.
+        if (handover.isUnderWay()
+                || change.getMember().equals(context.self())
+                || !change.getMembers().equals(Models.members(node.getCommittedMembers()))) {
             return completedFuture(failed);
         }
         // MicroRaft's own call refuses a third learner, and to add again a member that it started with.

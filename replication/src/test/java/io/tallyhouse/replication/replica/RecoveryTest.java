@@ -66,6 +66,26 @@ class RecoveryTest {
                 .isEmpty();
     }
 
+    /** Unless its being out is committed, the third may have gone on with the voter that is now lost. */
+    @Test
+    void theLastOfAPairIsWholeOnlyIfNoMajorityCanHaveActedWithoutIt() {
+        Members pair = voters("ab").toBuilder()
+                .addLearners(member("c"))
+                .addOut(member("c"))
+                .build();
+        Standing committed = standing("a", pair, 1, 5);
+        Standing uncommitted = committed.toBuilder().setCommitted(voters("abc")).build();
+        Standing rebooted = committed.toBuilder().setRecovering(true).build();
+
+        assertThat(provesWhole(committed, wiped("b"))).isTrue();
+        assertThat(provesWhole(rebooted, wiped("b"))).isFalse();
+        assertThat(provesWhole(uncommitted, wiped("b"))).isFalse();
+        assertThat(provesWhole(uncommitted, wiped("b"), standing("c", voters("abc"), 1, 4)))
+                .isTrue();
+        assertThat(provesWhole(uncommitted, wiped("b"), standing("c", voters("abc"), 2, 5)))
+                .isFalse();
+    }
+
     @Test
     void aMajorityThatIsKnownToHaveLostDataEndsNoRecovery() {
         Members members = voters("abc");
@@ -186,6 +206,10 @@ class RecoveryTest {
                 .setCommitted(members)
                 .setEffective(members)
                 .build();
+    }
+
+    private static boolean provesWhole(Standing own, Standing... answers) {
+        return Hearing.of(own, List.of(answers)).provesWhole(own);
     }
 
     private static Standing knownOld(Standing standing) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.simulation.cluster;
 
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.MemberChange;
@@ -66,19 +65,5 @@ class FourVotersTest extends ScriptedRun {
 
     private boolean leadsShard(Machine machine) {
         return machine.led().contains(1);
-    }
-
-    private void cut(Machine one, Machine other) {
-        cluster.network().cut(one.id(), other.id(), Network.Cut.SILENT);
-        cluster.network().cut(other.id(), one.id(), Network.Cut.SILENT);
-    }
-
-    /** Either outcome is right; the run's checks judge an answer. */
-    private void attempt(Runnable request) {
-        try {
-            request.run();
-        } catch (RequestException noAnswer) {
-            world.note(noAnswer.getMessage());
-        }
     }
 }

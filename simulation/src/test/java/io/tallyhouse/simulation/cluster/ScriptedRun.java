@@ -2,6 +2,7 @@ package io.tallyhouse.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.simulation.world.Outcome;
 import io.tallyhouse.simulation.world.World;
@@ -41,5 +42,19 @@ abstract class ScriptedRun {
 
     void read(Machine through) {
         cluster.client(through).naming(new TableId(1, 1, 1));
+    }
+
+    void cut(Machine one, Machine other) {
+        cluster.network().cut(one.id(), other.id(), Network.Cut.SILENT);
+        cluster.network().cut(other.id(), one.id(), Network.Cut.SILENT);
+    }
+
+    /** Either outcome is right; the run's checks judge an answer. */
+    void attempt(Runnable request) {
+        try {
+            request.run();
+        } catch (RequestException noAnswer) {
+            world.note(noAnswer.getMessage());
+        }
     }
 }

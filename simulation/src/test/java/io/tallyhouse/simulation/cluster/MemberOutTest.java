@@ -1,0 +1,59 @@
+package io.tallyhouse.simulation.cluster;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** While one of three is out, either of the others recovers from the other alone. */
+class MemberOutTest extends ScriptedRun {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void eitherSurvivorOfASilentMachineHealsAfterEachReboot(long seed) {
+        run(seed, 3, () -> {
+            Machine dead = leader();
+            List<Machine> survivors = otherThan(dead);
+            survivors.forEach(survivor -> cut(dead, survivor));
+            world.sleep(30 * SECOND);
+            for (Machine rebooted : List.of(survivors.getFirst(), survivors.getLast(), survivors.getFirst())) {
+                write(rebooted);
+                rebooted.losePower();
+                world.sleep(5 * SECOND);
+                rebooted.start();
+                world.sleep(2 * SECOND);
+                read(rebooted);
+            }
+            cluster.network().heal();
+        });
+    }
+
+    /** Had the leader and the newcomer committed alone, the leader's old disk would recover from a peer without that. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aReturningMemberDoesNotCountUntilBothSurvivorsKnowOfIt(long seed) {
+        run(seed, 3, () -> {
+            Machine leader = leader();
+            Machine partner = otherThan(leader).getFirst();
+            Machine returning = otherThan(leader).getLast();
+            returning.kill();
+            world.sleep(3 * SECOND);
+            leader.drive().backUp();
+            cut(partner, leader);
+            returning.start();
+            world.sleep(SECOND * 3 / 4);
+            attempt(() -> write(leader));
+
+            returning.kill();
+            leader.losePower();
+            leader.drive().restoreBackup();
+            cluster.network().heal();
+            leader.start();
+            world.sleep(5 * SECOND);
+            read(partner);
+            returning.start();
+        });
+    }
+
+    private List<Machine> otherThan(Machine excluded) {
+        return holders.stream().filter(holder -> holder != excluded).toList();
+    }
+}
