@@ -70,7 +70,7 @@ Three smaller faults logged errors for no cause, and a killed process could leav
 
 ## Planted bugs
 
-Seeds are tried from 1, and the same seed must pass without the bug.
+Seeds are tried from 1, and the same seed must pass without the bug. Any change to the code moves these numbers.
 
 | bug | first caught by seed |
 |---|---|
@@ -78,6 +78,7 @@ Seeds are tried from 1, and the same seed must pass without the bug.
 | a leader reads without asking a majority | 41 |
 | the collector ignores pins | 1 |
 | a restarted replica trusts its disk, and votes | 1 |
+| a lost disk counts as a witness | 257 |
 | a table overlooks its newest request key | 1 |
 
 The last was at first a key that goes with its snapshot. Once keys stayed until their age showed, that line did no harm
@@ -105,4 +106,4 @@ None lost a commit or gave a wrong answer.
 ## Not covered
 
 The store, names and tenants, the root group and its planner, staged commits, compaction, and a graceful stop. Nor does a
-run lose more than a minority of disks, or set two clocks wrong.
+run set two clocks wrong, or lose more than a minority of disks while other faults strike.
