@@ -47,6 +47,6 @@ An empty table has no file for two replacements to conflict on, and both would l
 
 ## Partitions
 
-DuckDB groups the rows by our SQL for each transform, and Iceberg's own code computes each file's partition from its first row.
+DuckDB groups the rows by our SQL for each transform, and Java computes each file's partition from its first row.
 Buckets need Murmur3, which DuckDB lacks. It is a set of macros rather than a callback for each row. A test checks every row's
-partition against Iceberg's for each transform.
+partition against Iceberg's for each transform. That was the wrong reference at the edges: see [pruning](pruning.md).

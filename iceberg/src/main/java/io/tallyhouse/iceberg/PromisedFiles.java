@@ -13,6 +13,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
@@ -44,8 +45,8 @@ final class PromisedFiles implements RenderedObjects {
     @Override
     public Optional<StoredObject> resolve(TableId table, String path) {
         try {
-            return PromisedNames.snapshotOfList(path)
-                    .map(snapshotId -> manifestList(table, snapshotId))
+            return PromisedNames.parseList(path)
+                    .map(name -> manifestList(table, name))
                     .or(() -> TableVersion.ofPath(path).map(version -> metadataFile(table, version)))
                     .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
                     .or(() -> renderings.store().stat(TablePaths.key(table, path)));
@@ -57,8 +58,12 @@ final class PromisedFiles implements RenderedObjects {
         }
     }
 
-    private StoredObject manifestList(TableId table, long snapshotId) {
-        return lists.ofAnyAge(table, hold(table, snapshotId), snapshotId).object();
+    private StoredObject manifestList(TableId table, PromisedNames.ListName name) {
+        TableDescription now = hold(table, name.snapshotId());
+        if (name.edition() > Definitions.edition(now.getDefinition())) {
+            throw Failure.NOT_FOUND.because("the table has had no edition " + name.edition());
+        }
+        return lists.ofAnyAge(table, now, name.snapshotId(), name.edition()).object();
     }
 
     /** A snapshot that can get no new hold is still served while an earlier one lasts. */

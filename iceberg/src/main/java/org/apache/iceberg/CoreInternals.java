@@ -39,7 +39,8 @@ public final class CoreInternals {
     }
 
     /** A newly written manifest, as the list of the snapshot that added it describes it. */
-    public static ManifestFile committed(ManifestFile written, long sequenceNumber) {
+    public static ManifestFile committed(
+            ManifestFile written, long sequenceNumber, @Nullable List<ManifestFile.PartitionFieldSummary> partitions) {
         return new GenericManifestFile(
                 written.path(),
                 written.length(),
@@ -50,7 +51,7 @@ public final class CoreInternals {
                         ? sequenceNumber
                         : written.minSequenceNumber(),
                 written.snapshotId(),
-                written.partitions(),
+                partitions,
                 null,
                 written.addedFilesCount(),
                 written.addedRowsCount(),

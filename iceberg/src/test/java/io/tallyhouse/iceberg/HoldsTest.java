@@ -82,6 +82,7 @@ class HoldsTest {
             strings = {
                 "snap-2.avro",
                 "snap-01.avro",
+                "snap-1-1.avro",
                 "2-1-1.metadata.json",
                 "1-9-1.metadata.json",
                 "1-1-7.metadata.json",
@@ -103,7 +104,7 @@ class HoldsTest {
                                 8,
                                 _ -> lake.newNode()
                                         .renderedObjects()
-                                        .resolve(table.id(), PromisedNames.list(1))
+                                        .resolve(table.id(), PromisedNames.list(1, 0))
                                         .orElseThrow()))
                         .distinct())
                 .hasSize(1);

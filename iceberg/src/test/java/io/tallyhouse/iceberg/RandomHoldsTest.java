@@ -43,7 +43,7 @@ class RandomHoldsTest {
                 case 4 -> loads.add(new Load(lake.engine(table), livePaths(), now));
                 case 5 -> {
                     long snapshotId = Math.max(1, lake.head(table) - random.nextInt(12));
-                    var _ = other.renderedObjects().resolve(table.id(), PromisedNames.list(snapshotId));
+                    var _ = other.renderedObjects().resolve(table.id(), PromisedNames.list(snapshotId, 0));
                 }
                 default -> scans += collectAndScan(table, Duration.ofMinutes(random.nextInt(600)));
             }

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.commit;
 
+import org.apache.iceberg.types.Type;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tallyhouse.data.columns.NameHistories;
@@ -84,6 +85,9 @@ final class DefinitionEdit {
                     .values()
                     .forEach(spec -> TypeChanges.followSources(spec, next.schema(), definition.getViewBuilder()));
         }
+        if (changesAType()) {
+            definition.getViewBuilder().setEdition(Definitions.edition(listing.definition()) + 1);
+        }
         addParts(change, listing.schemas(), next.schemas().stream().map(Definitions::part));
         addParts(change, listing.specs(), next.specs().stream().map(Definitions::part));
         addParts(change, listing.sortOrders(), next.sortOrders().stream().map(Definitions::part));
@@ -141,6 +145,15 @@ final class DefinitionEdit {
                 throw Failure.CONFLICT.because("Requirement failed: partition specs were added concurrently");
             }
         }
+    }
+
+    private boolean changesAType() {
+        return base.schema().idToName().keySet().stream().anyMatch(id -> {
+            Type type = next.schema().findType(id);
+            return type != null
+                    && type.isPrimitiveType()
+                    && !type.equals(base.schema().findType(id));
+        });
     }
 
     private void addParts(DefinitionChange.Builder change, Map<Integer, String> stored, Stream<DefinitionPart> parts) {

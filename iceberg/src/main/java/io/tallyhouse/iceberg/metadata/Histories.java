@@ -8,6 +8,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableRef;
@@ -31,12 +32,19 @@ public final class Histories {
      */
     record History(long floor, List<ListedSnapshot> line, List<ListedSnapshot> tagged) {}
 
+    /** What a snapshot's encoding depends on besides the snapshot. */
+    private record Key(TableEra era, int edition) {
+        TableId table() {
+            return era.table();
+        }
+    }
+
     private static final History NONE = new History(Long.MAX_VALUE, List.of(), List.of());
 
     private final Tables tables;
     private final int maxListed;
     private final long maxLineBytes;
-    private final Cache<TableEra, History> cache;
+    private final Cache<Key, History> cache;
 
     public Histories(Tables tables, long cacheBytes, int maxListed) {
         this.tables = tables;
@@ -44,7 +52,7 @@ public final class Histories {
         this.maxLineBytes = cacheBytes / 2;
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
-                .weigher((TableEra _, History history) -> weight(history))
+                .weigher((Key _, History history) -> weight(history))
                 .build();
     }
 
@@ -53,26 +61,26 @@ public final class Histories {
         if (version.snapshotId() == 0) {
             return NONE;
         }
-        TableEra era = TableEra.of(table, definition);
+        Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
         IdLine ids = IdLine.of(definition);
-        History known = Objects.requireNonNullElse(cache.getIfPresent(era), NONE);
+        History known = Objects.requireNonNullElse(cache.getIfPresent(key), NONE);
         long first = Math.max(version.floor(), ids.firstOfLast(maxListed, version.snapshotId()));
-        List<ListedSnapshot> line = line(table, ids, known, first, version.snapshotId());
+        List<ListedSnapshot> line = line(key, ids, known, first, version.snapshotId());
         History history = new History(
                 first,
                 line,
                 tagged(
-                        table,
+                        key,
                         known.tagged(),
                         definition.getTagsMap().values(),
                         line.getFirst().id()));
         if (known.line().isEmpty() || known.line().getLast().id() < version.snapshotId() || first <= known.floor()) {
-            cache.put(era, history);
+            cache.put(key, history);
         }
         return history;
     }
 
-    private List<ListedSnapshot> line(TableId table, IdLine ids, History known, long first, long last) {
+    private List<ListedSnapshot> line(Key key, IdLine ids, History known, long first, long last) {
         List<ListedSnapshot> line = new ArrayList<>();
         if (known.floor() <= first) {
             known.line().stream()
@@ -82,16 +90,16 @@ public final class Histories {
         long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {
             List<Snapshot> page =
-                    tables.snapshots(TableRef.byId(table), next - 1, (int) Math.min(PAGE, last - next + 1));
+                    tables.snapshots(TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1));
             if (page.isEmpty() || page.getFirst().getId() > last) {
-                return List.of(fetch(table, last));
+                return List.of(fetch(key, last));
             }
             if (page.getFirst().getId() > next) {
                 line.clear();
             }
             page.stream()
                     .filter(snapshot -> snapshot.getId() <= last)
-                    .forEach(snapshot -> line.add(ListedSnapshot.of(table, snapshot)));
+                    .forEach(snapshot -> line.add(ListedSnapshot.of(key.table(), snapshot, key.edition())));
             next = ids.next(line.getLast().id());
             dropWhatDoesNotFit(line);
         }
@@ -108,12 +116,12 @@ public final class Histories {
     }
 
     /** A tag that has been dropped since the definition was read may have lost its snapshot, and is left out. */
-    private List<ListedSnapshot> tagged(TableId table, List<ListedSnapshot> known, Collection<Long> ids, long belowId) {
+    private List<ListedSnapshot> tagged(Key key, List<ListedSnapshot> known, Collection<Long> ids, long belowId) {
         Map<Long, ListedSnapshot> knownById = Maps.uniqueIndex(known, ListedSnapshot::id);
         List<ListedSnapshot> tagged = new ArrayList<>();
         for (long id : new TreeSet<>(ids).headSet(belowId)) {
             try {
-                tagged.add(Objects.requireNonNullElseGet(knownById.get(id), () -> fetch(table, id)));
+                tagged.add(Objects.requireNonNullElseGet(knownById.get(id), () -> fetch(key, id)));
             } catch (RequestException failure) {
                 if (failure.failure() != Failure.EXPIRED) {
                     throw failure;
@@ -123,8 +131,8 @@ public final class Histories {
         return tagged;
     }
 
-    private ListedSnapshot fetch(TableId table, long snapshotId) {
-        return ListedSnapshot.of(table, tables.snapshot(TableRef.byId(table), snapshotId));
+    private ListedSnapshot fetch(Key key, long snapshotId) {
+        return ListedSnapshot.of(key.table(), tables.snapshot(TableRef.byId(key.table()), snapshotId), key.edition());
     }
 
     private static int weight(History history) {

@@ -57,6 +57,16 @@ public final class Layouts {
         return layout;
     }
 
+    /** That which a snapshot names, or else the present one. */
+    public Schema schema(TableId table, TableLayout layout, int schemaId) {
+        if (schemaId == layout.definition().getCurrentSchemaId()) {
+            return layout.schema();
+        }
+        String json = parts.get(TableEra.of(table, layout.definition()), DefinitionPart.Kind.SCHEMA, List.of(schemaId))
+                .get(schemaId);
+        return json == null ? layout.schema() : SchemaParser.fromJson(json);
+    }
+
     /** The layout that a change would give. */
     public TableLayout after(TableId table, DefinitionChange change) {
         Definition definition = change.getNext();

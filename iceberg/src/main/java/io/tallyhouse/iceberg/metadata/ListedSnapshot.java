@@ -21,8 +21,8 @@ public record ListedSnapshot(
         long id, long shownId, @Nullable Long shownParentId, long timestampMs, int schemaId, SerializedString fields) {
     private static final int OVERHEAD_BYTES = 160;
 
-    static ListedSnapshot of(TableId table, Snapshot snapshot) {
-        return of(table, snapshot, PromisedNames.list(snapshot.getId()));
+    static ListedSnapshot of(TableId table, Snapshot snapshot, int edition) {
+        return of(table, snapshot, PromisedNames.list(snapshot.getId(), edition));
     }
 
     static ListedSnapshot of(TableId table, Snapshot snapshot, String listPath) {

@@ -10,16 +10,23 @@ public final class PromisedNames {
     /** The manifest list of every stand-in for an expired snapshot. */
     public static final String EMPTY_LIST = RenderedObjects.DIRECTORY + "snap-empty.avro";
 
-    private static final Pattern LIST = Pattern.compile(RenderedObjects.DIRECTORY + "snap-([1-9][0-9]{0,17})\\.avro");
+    private static final Pattern LIST =
+            Pattern.compile(RenderedObjects.DIRECTORY + "snap-([1-9][0-9]{0,17})(?:-([1-9][0-9]{0,8}))?\\.avro");
+
+    /** Engines cache by path, so each edition of a list has its own. */
+    public record ListName(long snapshotId, int edition) {}
 
     private PromisedNames() {}
 
-    public static String list(long snapshotId) {
-        return RenderedObjects.DIRECTORY + "snap-" + snapshotId + ".avro";
+    public static String list(long snapshotId, int edition) {
+        return RenderedObjects.DIRECTORY + "snap-" + snapshotId + (edition == 0 ? "" : "-" + edition) + ".avro";
     }
 
-    public static Optional<Long> snapshotOfList(String path) {
+    public static Optional<ListName> parseList(String path) {
         Matcher name = LIST.matcher(path);
-        return name.matches() ? Optional.of(Long.parseLong(name.group(1))) : Optional.empty();
+        return name.matches()
+                ? Optional.of(new ListName(
+                        Long.parseLong(name.group(1)), name.group(2) == null ? 0 : Integer.parseInt(name.group(2))))
+                : Optional.empty();
     }
 }

@@ -13,7 +13,10 @@ public record ManifestList(long snapshotId, StoredObject object, List<ManifestFi
         return MANIFEST_BYTES
                 + manifests.stream()
                         .mapToInt(manifest -> MANIFEST_BYTES
-                                + FIELD_SUMMARY_BYTES * manifest.partitions().size())
+                                + (manifest.partitions() == null
+                                        ? 0
+                                        : FIELD_SUMMARY_BYTES
+                                                * manifest.partitions().size()))
                         .sum();
     }
 }

@@ -13,6 +13,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -33,12 +34,28 @@ import org.slf4j.LoggerFactory;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
 public final class ManifestLists {
-
     private static final Logger LOG = LoggerFactory.getLogger(ManifestLists.class);
     private static final int LARGE_RENDERINGS = 4;
     private static final int ANCHOR_DISTANCE = 16;
 
-    private record Key(TableEra era, long snapshotId) {}
+    private record Key(TableEra era, int edition, long snapshotId) {}
+
+    /** The lists of one edition of a table, each of which may build on an earlier one. */
+    private record Series(TableId table, Definition definition, int edition) {
+        Series(TableId table, Definition definition) {
+            this(table, definition, Definitions.edition(definition));
+        }
+
+        /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own too. */
+        String noteName() {
+            long era = IdLine.of(definition).lastSkipped();
+            return "list" + (era == 0 ? "" : "-" + era) + (edition == 0 ? "" : "." + edition);
+        }
+
+        Key key(long snapshotId) {
+            return new Key(TableEra.of(table, definition), edition, snapshotId);
+        }
+    }
 
     private final Catalog catalog;
     private final Renderings renderings;
@@ -59,18 +76,12 @@ public final class ManifestLists {
     }
 
     public ManifestList of(TableId table, Definition definition, long snapshotId) {
-        return cached(table, definition, snapshotId).orElseGet(() -> find(table, definition, snapshotId));
-    }
-
-    /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own. */
-    static String name(Definition definition) {
-        long era = IdLine.of(definition).lastSkipped();
-        return era == 0 ? "list" : "list-" + era;
+        return of(new Series(table, definition), snapshotId);
     }
 
     /** The rendering goes on even if the caller stops waiting. One that fails is tried again when the list is read. */
     public CompletableFuture<Void> prepare(TableId table, Definition definition, long snapshotId) {
-        if (cached(table, definition, snapshotId).isPresent()) {
+        if (cached(new Series(table, definition), snapshotId).isPresent()) {
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.runAsync(() -> of(table, definition, snapshotId), Thread::startVirtualThread)
@@ -84,27 +95,25 @@ public final class ManifestLists {
      * Clients walk history backwards, and a rendering builds only on an earlier one. So on the way to an old snapshot
      * this renders some at halving distances, which makes a walk over n snapshots cost n log n files instead of n².
      */
-    public ManifestList ofAnyAge(TableId table, TableDescription now, long snapshotId) {
+    public ManifestList ofAnyAge(TableId table, TableDescription now, long snapshotId, int edition) {
+        Series series = new Series(table, now.getDefinition(), edition);
         long floor = Math.max(IdLine.of(now.getHead()).idAt(1), now.getHead().getFloor());
         if (snapshotId < now.getHead().getSnapshotId()
                 && snapshotId > floor
-                && cached(table, now.getDefinition(), snapshotId).isEmpty()) {
-            long from = catalog.tables()
-                    .latestRendering(table, name(now.getDefinition()), snapshotId)
-                    .map(Rendering::getSnapshotId)
-                    .orElse(0L);
+                && cached(series, snapshotId).isEmpty()) {
+            long from = latest(series, snapshotId).map(Rendering::getSnapshotId).orElse(0L);
             if (from < floor) {
                 from = floor;
-                anchor(table, from);
+                anchor(series, from);
             }
             IdLine ids = IdLine.of(now.getHead());
             long end = ids.position(snapshotId);
             for (long position = ids.position(from); end - position > ANCHOR_DISTANCE; ) {
                 position += (end - position) / 2;
-                anchor(table, ids.idAt(position));
+                anchor(series, ids.idAt(position));
             }
         }
-        return of(table, now.getDefinition(), snapshotId);
+        return of(series, snapshotId);
     }
 
     /**
@@ -118,7 +127,7 @@ public final class ManifestLists {
         draft.map(DraftList::note).ifPresent(withList::addRenderings);
         // If an earlier copy of the request landed, the snapshot has that copy's list.
         if (catalog.commits().commit(table, withList.build()).getKnownKeysCount() == 0) {
-            draft.ifPresent(landed -> remember(table.id(), head.definition(), landed.list()));
+            draft.ifPresent(landed -> remember(new Series(table.id(), head.definition()), landed.list()));
         }
     }
 
@@ -134,98 +143,110 @@ public final class ManifestLists {
         }
     }
 
-    private void anchor(TableId table, long snapshotId) {
-        tryHold(table, snapshotId).ifPresent(now -> of(table, now.getDefinition(), snapshotId));
+    private ManifestList of(Series series, long snapshotId) {
+        return cached(series, snapshotId).orElseGet(() -> find(series, snapshotId));
+    }
+
+    private void anchor(Series series, long snapshotId) {
+        tryHold(series.table(), snapshotId)
+                .ifPresent(now -> of(new Series(series.table(), now.getDefinition(), series.edition()), snapshotId));
     }
 
     /** A table's renderings take turns, or every load during a long first one would start another from scratch. */
-    private ManifestList find(TableId table, Definition definition, long snapshotId) {
-        Lock turn = turns.get(table, _ -> new ReentrantLock(true));
+    private ManifestList find(Series series, long snapshotId) {
+        Lock turn = turns.get(series.table(), _ -> new ReentrantLock(true));
         if (!turn.tryLock()) {
-            Optional<ManifestList> done = readIfOf(
-                    table,
-                    definition,
-                    snapshotId,
-                    catalog.tables().latestRendering(table, name(definition), snapshotId));
+            Optional<ManifestList> done = readIfOf(series, snapshotId, latest(series, snapshotId));
             if (done.isPresent()) {
                 return done.get();
             }
             turn.lock();
         }
         try {
-            return cached(table, definition, snapshotId).orElseGet(() -> {
-                Optional<Rendering> latest = catalog.tables().latestRendering(table, name(definition), snapshotId);
-                return readIfOf(table, definition, snapshotId, latest)
-                        .orElseGet(
-                                () -> remember(table, definition, renderFrom(table, definition, snapshotId, latest)));
+            return cached(series, snapshotId).orElseGet(() -> {
+                Optional<Rendering> latest = latest(series, snapshotId);
+                return readIfOf(series, snapshotId, latest)
+                        .orElseGet(() -> remember(series, renderFrom(series, snapshotId, latest)));
             });
         } finally {
             turn.unlock();
         }
     }
 
-    private Optional<ManifestList> readIfOf(
-            TableId table, Definition definition, long snapshotId, Optional<Rendering> latest) {
-        return latest.filter(rendering -> rendering.getSnapshotId() == snapshotId)
-                .map(rendering -> remember(table, definition, read(snapshotId, Renderings.object(table, rendering))));
+    private Optional<Rendering> latest(Series series, long snapshotId) {
+        return catalog.tables().latestRendering(series.table(), series.noteName(), snapshotId);
     }
 
-    private ManifestList remember(TableId table, Definition definition, ManifestList list) {
-        cache.put(new Key(TableEra.of(table, definition), list.snapshotId()), list);
+    private Optional<ManifestList> readIfOf(Series series, long snapshotId, Optional<Rendering> latest) {
+        return latest.filter(rendering -> rendering.getSnapshotId() == snapshotId)
+                .map(rendering -> remember(series, read(snapshotId, Renderings.object(series.table(), rendering))));
+    }
+
+    private ManifestList remember(Series series, ManifestList list) {
+        cache.put(series.key(list.snapshotId()), list);
         return list;
     }
 
-    private ManifestList renderFrom(TableId table, Definition definition, long snapshotId, Optional<Rendering> latest) {
-        Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(table), snapshotId);
-        TableLayout layout = layouts.of(table, definition);
+    private ManifestList renderFrom(Series series, long snapshotId, Optional<Rendering> latest) {
+        Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
             return render(
-                    table,
-                    layout,
+                    series,
                     snapshot,
-                    latest.map(base -> cached(table, definition, base.getSnapshotId())
-                            .orElseGet(() -> read(base.getSnapshotId(), Renderings.object(table, base)))));
+                    latest.map(base -> cached(series, base.getSnapshotId())
+                            .orElseGet(() -> read(base.getSnapshotId(), Renderings.object(series.table(), base)))));
         } catch (RequestException failure) {
             boolean baseWentAway = Refusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
                 throw failure;
             }
-            return render(table, layout, snapshot, Optional.empty());
+            return render(series, snapshot, Optional.empty());
         }
     }
 
-    private ManifestList render(TableId table, TableLayout layout, Snapshot snapshot, Optional<ManifestList> base) {
+    private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
         DraftList draft;
-        try (StoredChanges changes = new StoredChanges(catalog.tables(), table, largeRenderings)) {
-            draft = new SnapshotRenderer(renderings, table, layout, snapshot, changes).render(base);
+        try (StoredChanges changes = new StoredChanges(catalog.tables(), series.table(), largeRenderings)) {
+            draft = draft(series, snapshot, changes, base);
         }
         // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
         long files = draft.list().manifests().stream().mapToLong(Run::liveFiles).sum();
         if (files != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
             throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
         }
-        StoredObject winner = renderings.record(table, draft.note());
+        StoredObject winner = renderings.record(series.table(), draft.note());
         return winner.equals(draft.list().object()) ? draft.list() : read(snapshot.getId(), winner);
     }
 
     /** A commit does not need its rendering, which a load can make later. */
     private Optional<DraftList> renderAhead(Listing head, PendingAppend append) {
-        TableId table = head.table();
+        Series series = new Series(head.table(), head.definition());
         Optional<ListedSnapshot> parent = head.snapshot(head.snapshotId());
         Snapshot snapshot = append.snapshot(
-                head.snapshotId(), parent.map(ListedSnapshot::shownId).orElse(0L));
+                head.snapshotId(),
+                parent.map(ListedSnapshot::shownId).orElse(0L),
+                head.definition().getCurrentSchemaId());
         try {
-            return Optional.of(
-                    new SnapshotRenderer(renderings, table, layouts.of(table, head.definition()), snapshot, append)
-                            .render(parent.map(base -> of(table, head.definition(), base.id()))));
+            return Optional.of(draft(series, snapshot, append, parent.map(base -> of(series, base.id()))));
         } catch (RequestException failure) {
-            LOG.warn("Snapshot {} of table {} was not rendered with its commit", snapshot.getId(), table, failure);
+            LOG.warn(
+                    "Snapshot {} of table {} was not rendered with its commit",
+                    snapshot.getId(),
+                    head.table(),
+                    failure);
             return Optional.empty();
         }
     }
 
-    private Optional<ManifestList> cached(TableId table, Definition definition, long snapshotId) {
-        return Optional.ofNullable(cache.getIfPresent(new Key(TableEra.of(table, definition), snapshotId)));
+    private DraftList draft(Series series, Snapshot snapshot, Changes changes, Optional<ManifestList> base) {
+        TableId table = series.table();
+        TableLayout layout = layouts.of(table, series.definition());
+        Rendition rendition = new Rendition(table, layout, layouts.schema(table, layout, snapshot.getSchemaId()));
+        return new SnapshotRenderer(renderings, table, rendition, snapshot, changes).render(base, series.noteName());
+    }
+
+    private Optional<ManifestList> cached(Series series, long snapshotId) {
+        return Optional.ofNullable(cache.getIfPresent(series.key(snapshotId)));
     }
 
     private ManifestList read(long snapshotId, StoredObject list) {

@@ -57,13 +57,14 @@ final class OpenManifest<F extends ContentFile<F>> {
         return files >= MAX_FILES || writer.length() >= 2 * Tiers.FULL_BYTES;
     }
 
-    ManifestFile finish(long snapshotId) {
+    ManifestFile finish(long snapshotId, Rendition rendition) {
         try {
             writer.close();
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
-        return CoreInternals.committed(writer.toManifestFile(), snapshotId);
+        ManifestFile written = writer.toManifestFile();
+        return CoreInternals.committed(written, snapshotId, rendition.summaries(written));
     }
 
     private F counted(ContentFile<?> file) {

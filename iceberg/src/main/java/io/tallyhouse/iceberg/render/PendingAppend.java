@@ -28,10 +28,11 @@ record PendingAppend(long snapshotId, SnapshotDraft draft) implements Changes {
     }
 
     /** As much of it as a rendering needs. */
-    Snapshot snapshot(long parentId, long shownParentId) {
+    Snapshot snapshot(long parentId, long shownParentId, int currentSchemaId) {
         return Snapshot.newBuilder()
                 .setId(snapshotId)
                 .setSkippedIds(snapshotId - parentId - 1)
+                .setSchemaId(draft.hasSchemaId() ? draft.getSchemaId() : currentSchemaId)
                 .setAlias(draft.getAlias())
                 .setParentAlias(shownParentId)
                 .build();

@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
-import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
-import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
@@ -47,10 +45,9 @@ final class SnapshotRenderer {
 
     private final Renderings renderings;
     private final TableId table;
-    private final TableLayout layout;
+    private final Rendition rendition;
     private final Snapshot snapshot;
     private final Changes changes;
-    private final ContentFiles files;
 
     private final List<ManifestFile> manifests = new ArrayList<>();
     private final Uploads uploads = new Uploads();
@@ -58,19 +55,18 @@ final class SnapshotRenderer {
     private final Map<Shelf, OpenManifest<?>> open = new HashMap<>();
     private int removals;
 
-    SnapshotRenderer(Renderings renderings, TableId table, TableLayout layout, Snapshot snapshot, Changes changes) {
+    SnapshotRenderer(Renderings renderings, TableId table, Rendition rendition, Snapshot snapshot, Changes changes) {
         this.renderings = renderings;
         this.table = table;
-        this.layout = layout;
+        this.rendition = rendition;
         this.snapshot = snapshot;
         this.changes = changes;
-        this.files = new ContentFiles(table, layout::spec);
     }
 
     /** The files, all stored, and the note that makes them the snapshot's once the catalog has it. */
-    DraftList render(Optional<ManifestList> base) {
+    DraftList render(Optional<ManifestList> base, String noteName) {
         boolean continues = !snapshot.getView().getReplacesTable();
-        long baseId = continues && base.isPresent() && carryOver(base.get())
+        long baseId = continues && base.filter(rendition::canBuildOn).isPresent() && carryOver(base.get())
                 ? base.get().snapshotId()
                 : 0;
         writeAdditions(baseId);
@@ -79,22 +75,17 @@ final class SnapshotRenderer {
                     ChangeScan.Direction.REMOVED,
                     snapshot.getId() - 1,
                     snapshot.getId(),
-                    entry -> openFor(entry).deleted(files.of(withoutDeletedValues(entry)), entry));
+                    entry -> openFor(entry).deleted(rendition.file(withoutDeletedValues(entry)), entry));
             finishOpen();
         }
         // Newest first, as Iceberg's writers order them.
         List<ManifestFile> listed = List.copyOf(manifests.reversed());
-        StoreOutputFile list = renderings.newFile(table, "list-" + snapshot.getId(), ".avro");
+        StoreOutputFile list = renderings.newFile(table, rendition.listPrefix(snapshot.getId()), ".avro");
         CoreInternals.writeList(
                 list, SnapshotIds.shown(snapshot), SnapshotIds.shownParent(snapshot), snapshot.getId(), listed);
         return new DraftList(
                 new ManifestList(snapshot.getId(), list.object(), listed),
-                Renderings.draft(
-                        snapshot.getId(),
-                        ManifestLists.name(layout.definition()),
-                        list.object(),
-                        uploads.await(),
-                        reusedPaths));
+                Renderings.draft(snapshot.getId(), noteName, list.object(), uploads.await(), reusedPaths));
     }
 
     /** The head never expires, so a deleted row's value would live on in the bounds of the file that held it. */
@@ -150,7 +141,7 @@ final class SnapshotRenderer {
                 .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
                 .iterator();
         for (Run run : runs) {
-            CoreInternals.forEachLive(run.manifest(), contents.next(), layout.spec(shelf.specId()), entry -> {
+            CoreInternals.forEachLive(run.manifest(), contents.next(), rendition.spec(shelf.specId()), entry -> {
                 if (!run.removedPaths().contains(entry.file().location())) {
                     merged.existing(entry);
                 }
@@ -175,7 +166,7 @@ final class SnapshotRenderer {
             if (entry.getRemovedSnapshot() != 0 && entry.getRemovedSnapshot() <= snapshot.getId()) {
                 return;
             }
-            ContentFile<?> file = files.of(entry);
+            ContentFile<?> file = rendition.file(entry);
             if (entry.getAddedSnapshot() == snapshot.getId()) {
                 openFor(entry).added(file, entry);
             } else {
@@ -204,7 +195,7 @@ final class SnapshotRenderer {
 
     private OpenManifest<?> start(Shelf shelf, Position start) {
         OutputFile file = uploads.inBackground(renderings.newFile(table, Run.namePrefix(start), ".avro"));
-        return OpenManifest.of(shelf.content(), layout.spec(shelf.specId()), file, SnapshotIds.shown(snapshot));
+        return OpenManifest.of(shelf.content(), rendition.spec(shelf.specId()), file, SnapshotIds.shown(snapshot));
     }
 
     private void finishOpen() {
@@ -213,6 +204,6 @@ final class SnapshotRenderer {
     }
 
     private void finish(OpenManifest<?> manifest) {
-        manifests.add(manifest.finish(snapshot.getId()));
+        manifests.add(manifest.finish(snapshot.getId(), rendition));
     }
 }

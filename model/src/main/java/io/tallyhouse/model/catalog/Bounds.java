@@ -62,6 +62,18 @@ public final class Bounds {
         };
     }
 
+    public static ColumnMetrics widened(Type type, ColumnMetrics column) {
+        ByteString lower = widened(type, column.getLower());
+        ByteString upper = widened(type, column.getUpper());
+        ColumnMetrics wide = column;
+        if (lower.size() != column.getLower().size()) {
+            wide = wide.toBuilder().setLower(lower).build();
+        }
+        return upper.size() == column.getUpper().size()
+                ? wide
+                : wide.toBuilder().setUpper(upper).build();
+    }
+
     static boolean isNan(BoundOrder order, ByteString bound) {
         return order == BoundOrder.FLOATING_POINT && Double.isNaN(floating(bound));
     }

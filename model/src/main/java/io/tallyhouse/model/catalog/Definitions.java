@@ -28,6 +28,14 @@ public final class Definitions {
 
     private Definitions() {}
 
+    /**
+     * Which set of manifests engines are shown. A table of release 0.1.0 starts at the second, since what that release
+     * rendered has bounds that some engines misread.
+     */
+    public static int edition(DefinitionOrBuilder definition) {
+        return definition.getView().hasEdition() ? definition.getView().getEdition() : 1;
+    }
+
     public static DefinitionChange first(
             Schema schema, PartitionSpec spec, SortOrder order, Map<String, String> properties) {
         return DefinitionChange.newBuilder()
@@ -44,6 +52,7 @@ public final class Definitions {
                         .addSpecIds(spec.specId())
                         .addSortOrderIds(order.orderId())
                         .putAllProperties(properties)
+                        .setView(DefinitionView.newBuilder().setEdition(0))
                         .setNames(NameHistory.getDefaultInstance()))
                 .addAddedParts(part(schema))
                 .addAddedParts(part(spec))

@@ -16,7 +16,6 @@ import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -41,7 +40,8 @@ public final class FileEntries {
                 file.content() == FileContent.DATA || !hasLostValue(spec, file.partition(), layout.schema()),
                 file,
                 "deletes for a partition by a dropped column; rewrite the data files, or delete under the present spec");
-        return inPartition(table, layout, file, partition(spec, file.partition()));
+        Partitions.requireStorable(spec, file.partition());
+        return inPartition(table, layout, file, Partitions.encode(spec, file.partition()));
     }
 
     /** For a file that joins others, in their partition as it is stored. */
@@ -86,17 +86,6 @@ public final class FileEntries {
 
     public static FileFormat format(FileEntry entry) {
         return entry.getFormat().isEmpty() ? FileFormat.PARQUET : FileFormat.fromString(entry.getFormat());
-    }
-
-    private static ByteString partition(PartitionSpec spec, StructLike values) {
-        if (spec.isPartitioned()) {
-            List<Types.NestedField> fields = spec.partitionType().fields();
-            for (int position = 0; position < fields.size(); position++) {
-                Types.NestedField field = fields.get(position);
-                Partitions.requireStorable(field.name(), field.type(), values.get(position, Object.class));
-            }
-        }
-        return Partitions.encode(spec, values);
     }
 
     private static String formatName(ContentFile<?> file) {

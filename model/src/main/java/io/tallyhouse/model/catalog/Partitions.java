@@ -51,6 +51,15 @@ public final class Partitions {
         return ByteString.copyFrom(out.toByteArray());
     }
 
+    public static void requireStorable(PartitionSpec spec, StructLike partition) {
+        List<Types.NestedField> fields =
+                spec.isPartitioned() ? spec.partitionType().fields() : List.of();
+        for (int position = 0; position < fields.size(); position++) {
+            Types.NestedField field = fields.get(position);
+            requireStorable(field.name(), field.type(), partition.get(position, Object.class));
+        }
+    }
+
     /** Refuses a value that neither a manifest nor JSON can hold. */
     public static void requireStorable(String field, Type type, @Nullable Object value) {
         if (type instanceof Types.DecimalType decimal

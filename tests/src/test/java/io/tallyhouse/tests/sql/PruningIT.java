@@ -61,6 +61,15 @@ class PruningIT extends SqlTest {
     }
 
     @Test
+    void findsAStringWithAZeroInIt() {
+        create("VARCHAR", "v");
+        run("INSERT INTO t VALUES ('a' || chr(0) || 'b'), ('a')");
+
+        assertFound(1, "v = 'a' || chr(0) || 'b'", equal("v", "a\0b"));
+        assertFound(1, "v < 'a' || chr(0)", lessThan("v", "a\0"));
+    }
+
+    @Test
     void noTruncationOverflowsForAnyWriter() {
         create("INTEGER", "truncate(100, v)");
         run("INSERT INTO t VALUES (42)");

@@ -1,0 +1,149 @@
+package io.tallyhouse.iceberg.render;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.data.pruning.TrustedMetrics;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Bounds;
+import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.ContentFiles;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.TableLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.GenericPartitionFieldSummary;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one snapshot's files are shown to engines, so that none prunes wrongly. PyIceberg decodes every snapshot's bounds by
+ * the present types, and Java's time travel by the snapshot's own. An int in eight bytes suits both. A float does not, so
+ * a snapshot from before its widening shows no bounds for it. Only partition values keep that snapshot's types, since
+ * readers can widen those but not narrow them.
+ */
+final class Rendition {
+    private static final Pattern LIST_NAME = Pattern.compile("/list-[0-9]+(-as[0-9]+)?-[^/]*$");
+
+    private final TableLayout layout;
+    private final Schema then;
+    private final Map<Integer, PartitionSpec> specs = new HashMap<>();
+    private final ContentFiles files;
+    private final String mark;
+
+    /** @param then the snapshot's schema */
+    Rendition(TableId table, TableLayout layout, Schema then) {
+        this.layout = layout;
+        this.then = then;
+        this.files = new ContentFiles(table, this::spec);
+        boolean differs = layout.specs().values().stream().anyMatch(this::isNarrowerThen)
+                || layout.measuredColumns().keySet().stream().anyMatch(this::wasFloat);
+        this.mark = differs ? "-as" + then.schemaId() : "";
+    }
+
+    /** It tells whether the list's manifests keep to an earlier schema. */
+    String listPrefix(long snapshotId) {
+        return "list-" + snapshotId + mark;
+    }
+
+    boolean canBuildOn(ManifestList base) {
+        Matcher name = LIST_NAME.matcher(base.object().key());
+        return name.find() && mark.equals(name.group(1) == null ? "" : name.group(1));
+    }
+
+    PartitionSpec spec(int specId) {
+        return specs.computeIfAbsent(specId, id -> narrowed(layout.spec(id)));
+    }
+
+    ContentFile<?> file(FileEntry entry) {
+        List<ColumnMetrics> columns = entry.getColumnsList().stream()
+                .map(column -> shown(entry, column))
+                .toList();
+        ContentFile<?> file = files.of(
+                columns.equals(entry.getColumnsList())
+                        ? entry
+                        : entry.toBuilder()
+                                .clearColumns()
+                                .addAllColumns(columns)
+                                .build());
+        // Release 0.1.0 stored decimals that outgrow their field, and any other value in their place would hide rows.
+        Partitions.requireStorable(spec(entry.getSpecId()), file.partition());
+        return file;
+    }
+
+    /** The ranges of a manifest's partition values. Null if one of them cannot be shown to suit every engine. */
+    @Nullable
+    List<PartitionFieldSummary> summaries(ManifestFile written) {
+        List<NestedField> fields =
+                layout.spec(written.partitionSpecId()).partitionType().fields();
+        List<PartitionFieldSummary> shown = new ArrayList<>();
+        for (PartitionFieldSummary summary : written.partitions()) {
+            Type type = fields.get(shown.size()).type();
+            if (summary.lowerBound() == null) {
+                shown.add(summary);
+                continue;
+            }
+            ByteString lower = ByteString.copyFrom(summary.lowerBound().duplicate());
+            ByteString upper = ByteString.copyFrom(summary.upperBound().duplicate());
+            // Java's writer takes UUIDs as signed, which crosses them for all other readers.
+            if ((type.typeId() == TypeID.DOUBLE && lower.size() == Float.BYTES)
+                    || Bounds.compare(Bounds.orderOf(type), lower, upper) > 0) {
+                return null;
+            }
+            shown.add(new GenericPartitionFieldSummary(
+                    summary.containsNull(), summary.containsNaN(), widened(type, lower), widened(type, upper)));
+        }
+        return shown;
+    }
+
+    private ColumnMetrics shown(FileEntry entry, ColumnMetrics column) {
+        Type type = layout.schema().findType(column.getFieldId());
+        type = type == null ? then.findType(column.getFieldId()) : type;
+        if (type == null) {
+            return column;
+        }
+        ColumnMetrics trusted = TrustedMetrics.of(entry, column, type);
+        // Java's readers compare UUIDs as signed, and so misread even right bounds.
+        if (type.typeId() == TypeID.UUID || wasFloat(column.getFieldId())) {
+            return trusted.toBuilder().clearLower().clearUpper().build();
+        }
+        return Bounds.widened(type, trusted);
+    }
+
+    private boolean wasFloat(int fieldId) {
+        return changed(fieldId, layout.schema(), TypeID.FLOAT, TypeID.DOUBLE);
+    }
+
+    private boolean isNarrowerThen(PartitionSpec spec) {
+        return spec.fields().stream().allMatch(field -> then.findField(field.sourceId()) != null)
+                && spec.fields().stream()
+                        .anyMatch(field -> changed(field.sourceId(), spec.schema(), TypeID.INTEGER, TypeID.LONG)
+                                || changed(field.sourceId(), spec.schema(), TypeID.FLOAT, TypeID.DOUBLE));
+    }
+
+    private PartitionSpec narrowed(PartitionSpec spec) {
+        return isNarrowerThen(spec) ? CoreInternals.bindUnchecked(spec.toUnbound(), then) : spec;
+    }
+
+    private boolean changed(int fieldId, Schema now, TypeID from, TypeID to) {
+        Type former = then.findType(fieldId);
+        Type present = now.findType(fieldId);
+        return former != null && present != null && former.typeId() == from && present.typeId() == to;
+    }
+
+    private static ByteBuffer widened(Type type, ByteString bound) {
+        return ByteBuffer.wrap(Bounds.widened(type, bound).toByteArray());
+    }
+}

@@ -1,0 +1,167 @@
+package io.tallyhouse.iceberg;
+
+import static org.apache.iceberg.expressions.Expressions.equal;
+import static org.apache.iceberg.expressions.Expressions.isNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableRef;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+
+/** Iceberg's Java library prunes by what is rendered, in the present schema or in a snapshot's own. */
+class RenderedBoundsTest {
+    private final Lake lake = new Lake();
+    private TableRef table;
+
+    @Test
+    void anIntIsShownAsALongAndStillTravelsInTime() {
+        widen(Types.IntegerType.get(), -7, Types.LongType.get(), 1L << 40);
+
+        assertThat(Lake.tasks(lake.engine(table).newScan().includeColumnStats()))
+                .extracting(task -> task.file().lowerBounds().get(1).remaining())
+                .containsExactly(Long.BYTES, Long.BYTES);
+    }
+
+    @Test
+    void aFloatIsShownAsADoubleAndStillTravelsInTime() {
+        widen(Types.FloatType.get(), -0.5f, Types.DoubleType.get(), 1e300);
+
+        assertThat(Lake.tasks(lake.engine(table).newScan().includeColumnStats()))
+                .extracting(task -> task.file().lowerBounds().get(1).remaining())
+                .containsExactly(Double.BYTES, Double.BYTES);
+    }
+
+    @Test
+    void aFileOfUuidsOnBothSidesOfTheSignIsFound() {
+        UUID low = new UUID(0x2bL << 56, 0);
+        UUID high = new UUID(0xd4L << 56, 0);
+        create(Types.UUIDType.get(), spec -> spec);
+        String path = append(low, high, 2);
+
+        assertThat(Lake.paths(scan().filter(equal("v", low)))).containsExactly(path);
+        assertThat(Lake.paths(scan().filter(equal("v", high)))).containsExactly(path);
+    }
+
+    @Test
+    void aManifestOfUuidPartitionsShowsNoCrossedRange() {
+        create(Types.UUIDType.get(), spec -> spec.identity("v"));
+        for (long first : new long[] {0x2b, 0xd4, 1, 2, 3, 4, 5, 6, 7}) {
+            UUID key = new UUID(first << 56, 0);
+            append(key, key, 2);
+        }
+
+        Table engine = lake.engine(table);
+        assertThat(engine.currentSnapshot().allManifests(engine.io()))
+                .extracting(manifest -> manifest.partitions() == null)
+                .containsExactly(false, true);
+        assertThat(Lake.paths(scan().filter(equal("v", new UUID(0xd4L << 56, 0))))).hasSize(1);
+    }
+
+    @Test
+    void rowsThatAWriterDidNotCountMayBeNull() {
+        create(Types.DoubleType.get(), spec -> spec);
+        append(1.0, 2.0, 2);
+        String undercounted = append(1.0, 2.0, 3);
+
+        assertThat(Lake.paths(scan().filter(isNull("v")))).containsExactly(undercounted);
+    }
+
+    @Test
+    void aStoredDecimalThatOutgrewItsFieldIsExplainedAndMendedByWidening() {
+        create(Types.DecimalType.of(3, 1), spec -> spec.truncate("v", 10));
+        PartitionSpec spec = lake.engine(table).spec();
+        String path = lake.upload(table, "data/old.parquet");
+        FileEntry.Builder entry = FileEntry.newBuilder()
+                .setPath("data/old.parquet")
+                .setSizeBytes(1)
+                .setRecordCount(1)
+                .setPartition(Partitions.encode(spec, new Partition(List.of(new BigDecimal("-100.0")))));
+        lake.catalog
+                .commits()
+                .commit(
+                        table,
+                        Commit.newBuilder()
+                                .addSnapshots(SnapshotDraft.newBuilder().addAdd(entry))
+                                .build());
+
+        assertThatThrownBy(() -> Lake.paths(scan()))
+                .hasStackTraceContaining("does not fit decimal(3, 1); widen the column");
+        lake.engine(table)
+                .updateSchema()
+                .updateColumn("v", Types.DecimalType.of(4, 1))
+                .commit();
+        assertThat(Lake.paths(scan().filter(equal("v", new BigDecimal("-99.5")))))
+                .containsExactly(path);
+    }
+
+    private void widen(Type narrow, Object small, Type.PrimitiveType wide, Object large) {
+        create(narrow, spec -> spec.identity("v"));
+        String old = append(small, small, 2);
+        Table stale = lake.engine(table);
+        long before = stale.currentSnapshot().snapshotId();
+
+        lake.engine(table).updateSchema().updateColumn("v", wide).commit();
+        assertThat(Lake.paths(scan().filter(equal("v", small)))).containsExactly(old);
+        String added = append(large, large, 2);
+
+        assertThat(Lake.paths(scan().filter(equal("v", small)))).containsExactly(old);
+        assertThat(Lake.paths(scan().filter(equal("v", large)))).containsExactly(added);
+        assertThat(Lake.paths(scan().useSnapshot(before).filter(equal("v", small))))
+                .containsExactly(old);
+        assertThat(Lake.paths(stale.newScan().filter(equal("v", small)))).containsExactly(old);
+    }
+
+    private void create(Type type, UnaryOperator<PartitionSpec.Builder> fields) {
+        Schema schema = new Schema(Types.NestedField.optional(1, "v", type));
+        table = lake.memory.createTable(
+                schema, fields.apply(PartitionSpec.builderFor(schema)).build(), Map.of());
+    }
+
+    private TableScan scan() {
+        return lake.engine(table).newScan();
+    }
+
+    /** A file with statistics of two values, in the partition of the first. */
+    private String append(Object lower, Object upper, long rows) {
+        PartitionSpec spec = lake.engine(table).spec();
+        Type type = spec.schema().findType(1);
+        String path = lake.upload(table, "data/" + UUID.randomUUID() + ".parquet");
+        DataFiles.Builder file = DataFiles.builder(spec)
+                .withPath(path)
+                .withFileSizeInBytes(1)
+                .withSplitOffsets(List.of(0L))
+                .withMetrics(new Metrics(
+                        rows,
+                        null,
+                        Map.of(1, 2L),
+                        Map.of(1, 0L),
+                        null,
+                        Map.of(1, Conversions.toByteBuffer(type, lower)),
+                        Map.of(1, Conversions.toByteBuffer(type, upper))));
+        if (spec.isPartitioned()) {
+            file.withPartition(new Partition(List.of(lower)));
+        }
+        lake.commit(table, Operation.APPEND, List.of(file.build()), List.of());
+        return path;
+    }
+}

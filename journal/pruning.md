@@ -1,0 +1,91 @@
+# Pruning and partitions
+
+## The problem
+
+Release 0.1.0 left partitions and pruning to Iceberg's library, on the theory that it is the definition. Eight inputs showed otherwise,
+each with a row that a filter did not find, or a 500. Reading the library's source for their siblings gave these.
+
+| where | fault |
+|---|---|
+| Projecting a filter | It puts the constant, less one, through the transform. `truncate[100]` of -2147483647 wraps to 2147483596. It measures a prefix in UTF-16 units and truncates in code points. |
+| Time transforms | A negative time adds a microsecond to its fraction but not to its second. So `00:00:00.999999` is a period early. `hour` is cast to an int. |
+| `truncate` of an int | `(v % w) + w` overflows for ordinary values once the width is above 2³⁰. |
+| UUIDs | They compare as signed. Parquet bounds each row group as unsigned, and Iceberg joins those bounds as signed. Groups `[2b, d4]` and `[10, 50]` give `[10, 50]`, which is wrong in both orders. |
+| Null counts | A float inside a null struct is not counted at all. |
+| Binding | `i < 3000000000` becomes true, also for nulls. `f > 1e300` becomes false, also for infinity. A decimal keeps its own scale, and so its own hash. |
+
+DuckDB added its own. `epoch_us` and `year` of an infinity are NULL, so infinities shared a file with nulls. `year` of a `timestamptz`
+counts upwards again before the year 1, so March of 44 BC shared a file with March of AD 44.
+
+## Pruning
+
+| option | verdict |
+|---|---|
+| Keep Iceberg's evaluators, and turn the predicates that they get wrong into true | Not built. It is a list of known faults, and the next one is not on it. It also cannot find a row that is already misfiled. |
+| Project filters with exact arithmetic | Not built. Every transform needs a rule for every operator, twice, and misfiling needs a correction in each. |
+| **Work from the partition back to the values that it may hold** | A partition, a file's bounds and a row group's statistics all become one thing: a span, and whether there are nulls or NaNs. One class judges each operator against that. A misfiling is a wider span. |
+
+Only a bucket puts a constant through its transform, and a hash cannot overflow.
+
+The jump over old partitions does need constants in the partition's terms. It is now a set of ranges, to which the null partition and the
+zones that wrapped values land in are always added. So a listing may look at a few partitions more, but not at their files.
+
+`EveryEdgeTest` tries every type, transform and operator with every pair of edge values, filed by us and by Iceberg, in 6 s. It found one
+bug in the new code: a span's end is a long even for an int column, and was truncated as a long.
+
+**A NaN that is not counted does not keep a file for `>`.** Spark orders NaN last, so keeping it would be safer. But neither DuckDB nor
+PyIceberg counts NaNs, and none of their files would ever be pruned from below. Our filter defines NaN as unordered, and SQL asks
+for `or is-nan` itself.
+
+**The mirror of a year before 1 is not looked for.** Every monthly partition might then hold an ancient row, and `t < x` would read the
+entries of the whole table. The changelog tells users to rewrite such rows.
+
+## What to do with a value whose partition does not fit
+
+| option | for an outside engine |
+|---|---|
+| Wrap, as Java does | `v = least` works, `v < 0` misses the row, and `DELETE WHERE v > 0` may drop its file by the partition alone. |
+| **The nearest value that fits**, for integers and hours | The order is kept. Only a filter whose own constant overflows misses. |
+| **Refuse**, for decimals | Nothing is missed, and widening the column is one statement. -99.5 is an ordinary value, so a filter on it is likely. |
+
+The first plan for a decimal that 0.1.0 had already stored was to render the nearest value. That would turn a 500 into a silently missing
+row, so the rendering is refused with the remedy instead.
+
+We file `1964-08-20 00:00:00.999999` by the specification, and Java engines still file it a day early. An equality delete of theirs for that
+one row is then in another partition than our row, and no reader applies it.
+
+## Bloom filters
+
+We guessed that DuckDB wrote them wrongly. Its source shows that it reads them wrongly: it hashes a BLOB's escaped text. The same function
+hashes a float's bits, so we tried `d = 0` on a file of -0.0, and `d = 'nan'` on a negative NaN. Both gave no rows.
+
+| option | verdict |
+|---|---|
+| Stop writing them | Done, for the sake of DuckDB elsewhere. It does nothing for existing files. |
+| A setting | There is none for reading. |
+| Blank them in the cached copy | Not built. The worker would parse untrusted footers outside the sandbox. |
+| **Read such a column through an expression** | DuckDB probes only for a bare column. The price is that it skips no row groups by a BLOB or float. Files are still pruned. The cost in time was not measured. |
+
+Fields inside structs gave right answers without it.
+
+## Bounds after a widening
+
+Iceberg leaves old bounds in four bytes, and PyIceberg 0.11 cannot decode them as a long. Widening them as they are rendered is not enough.
+
+- A widening makes no snapshot, so the head's list is already rendered, and engines cache by path. A change of type therefore starts a
+  new edition of all lists, with other names. A hash of the schema would need no stored counter, but ingest adds columns all the time, and
+  each would cost a full rendering.
+- PyIceberg reads an old snapshot in the present types, and Java in the snapshot's. Eight little-endian bytes read rightly as an int. As a float
+  they are garbage, and Java would prune by it. So such a snapshot shows no float bounds, and keeps its narrow partition values.
+- A list can then build only on one that made the same choice, which its name records.
+
+**That last rule lost files.** An engine's small append is rendered ahead from the commit alone. When it could not build on its parent, it
+"started afresh" from that commit, and the list had one file of three. The Java test had used native commits, and passed. The PyIceberg
+test caught it, and the Java test now commits as an engine.
+
+Two failures of that test were PyIceberg's own. It reads a double partition value as a float, and never finds a UUID partition by equality.
+
+## Left open
+
+DuckDB's dictionary treats the two zeros as one, so SQL can store 0.0 as -0.0 or the reverse in a column that has both. They compare equal, so
+no filter's answer changes. `T/statistics` joins UUID bounds and null counts as they were given.
