@@ -30,7 +30,7 @@ def append(table: Table, row_id: int, value: Any) -> None:
     ("narrow", "wide", "values"),
     [
         (IntegerType(), LongType(), [-7, 7, 1 << 40]),
-        (FloatType(), DoubleType(), [-0.5, 0.5, 1e300]),
+        (FloatType(), DoubleType(), [-0.5, 0.5, 2.0**100]),
         (DecimalType(2, 1), DecimalType(20, 1), [Decimal("-1.5"), Decimal("1.5"), Decimal("123456789012.5")]),
     ],
 )

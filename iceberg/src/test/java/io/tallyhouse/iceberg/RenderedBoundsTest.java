@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
@@ -161,7 +160,7 @@ class RenderedBoundsTest {
         if (spec.isPartitioned()) {
             file.withPartition(new Partition(List.of(lower)));
         }
-        lake.commit(table, Operation.APPEND, List.of(file.build()), List.of());
+        lake.engine(table).newFastAppend().appendFile(file.build()).commit();
         return path;
     }
 }

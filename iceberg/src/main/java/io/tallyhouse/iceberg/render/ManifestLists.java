@@ -207,7 +207,8 @@ public final class ManifestLists {
     private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
         DraftList draft;
         try (StoredChanges changes = new StoredChanges(catalog.tables(), series.table(), largeRenderings)) {
-            draft = draft(series, snapshot, changes, base);
+            draft = new SnapshotRenderer(renderings, series.table(), rendition(series, snapshot), snapshot, changes)
+                    .render(base, series.noteName());
         }
         // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
         long files = draft.list().manifests().stream().mapToLong(Run::liveFiles).sum();
@@ -227,7 +228,13 @@ public final class ManifestLists {
                 parent.map(ListedSnapshot::shownId).orElse(0L),
                 head.definition().getCurrentSchemaId());
         try {
-            return Optional.of(draft(series, snapshot, append, parent.map(base -> of(series, base.id()))));
+            Rendition rendition = rendition(series, snapshot);
+            Optional<ManifestList> base = parent.map(earlier -> of(series, earlier.id()));
+            // The commit tells only what it adds, so there is no starting afresh.
+            return base.stream().allMatch(rendition::canBuildOn)
+                    ? Optional.of(new SnapshotRenderer(renderings, head.table(), rendition, snapshot, append)
+                            .render(base, series.noteName()))
+                    : Optional.empty();
         } catch (RequestException failure) {
             LOG.warn(
                     "Snapshot {} of table {} was not rendered with its commit",
@@ -238,11 +245,9 @@ public final class ManifestLists {
         }
     }
 
-    private DraftList draft(Series series, Snapshot snapshot, Changes changes, Optional<ManifestList> base) {
-        TableId table = series.table();
-        TableLayout layout = layouts.of(table, series.definition());
-        Rendition rendition = new Rendition(table, layout, layouts.schema(table, layout, snapshot.getSchemaId()));
-        return new SnapshotRenderer(renderings, table, rendition, snapshot, changes).render(base, series.noteName());
+    private Rendition rendition(Series series, Snapshot snapshot) {
+        TableLayout layout = layouts.of(series.table(), series.definition());
+        return new Rendition(series.table(), layout, layouts.schema(series.table(), layout, snapshot.getSchemaId()));
     }
 
     private Optional<ManifestList> cached(Series series, long snapshotId) {

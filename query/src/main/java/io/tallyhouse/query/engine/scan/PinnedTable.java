@@ -12,6 +12,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
@@ -29,9 +30,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.And;
-import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.util.JsonUtil;
@@ -167,7 +166,7 @@ public final class PinnedTable {
         if (filter.op() == Expression.Operation.TRUE || countTerms(filter) > MAX_FILTER_TERMS) {
             return route;
         }
-        String json = ExpressionParser.toJson(Binder.bind(schema.asStruct(), filter, true));
+        String json = Filter.of(schema, filter).toJson();
         return json.length() > MAX_FILTER_CHARS
                 ? route
                 : route.with("filter", json).with("filter-schema-id", schema.schemaId());
