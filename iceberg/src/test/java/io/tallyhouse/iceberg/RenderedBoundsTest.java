@@ -73,7 +73,8 @@ class RenderedBoundsTest {
         assertThat(engine.currentSnapshot().allManifests(engine.io()))
                 .extracting(manifest -> manifest.partitions() == null)
                 .containsExactly(false, true);
-        assertThat(Lake.paths(scan().filter(equal("v", new UUID(0xd4L << 56, 0))))).hasSize(1);
+        assertThat(Lake.paths(scan().filter(equal("v", new UUID(0xd4L << 56, 0)))))
+                .hasSize(1);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tallyhouse.iceberg.commit;
 
-import org.apache.iceberg.types.Type;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tallyhouse.data.columns.NameHistories;
@@ -31,6 +30,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Type;
 
 /** A commit's changes to schemas, specs, sort orders and properties, made by Iceberg's builder and then checked. */
 final class DefinitionEdit {

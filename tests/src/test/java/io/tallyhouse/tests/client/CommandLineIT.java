@@ -216,11 +216,16 @@ class CommandLineIT {
     void whereFindsUuidsOfEitherSignAndDecimalsOfAnyScale() throws IOException {
         String low = "{\"id\":\"2b000000-0000-0000-0000-000000000000\",\"price\":\"9.90\"}";
         String high = "{\"id\":\"d4000000-0000-0000-0000-000000000000\",\"price\":\"10.00\"}";
-        run("table create web.orders --column id:uuid --column price:decimal(9,2)").lines();
+        run("table create web.orders --column id:uuid --column price:decimal(9,2)")
+                .lines();
         run("append web.orders", file(low + "\n" + high)).lines();
 
-        assertThat(run("read web.orders --where id=2b000000-0000-0000-0000-000000000000").lines()).containsExactly(low);
-        assertThat(run("read web.orders --where id=d4000000-0000-0000-0000-000000000000").lines()).containsExactly(high);
+        assertThat(run("read web.orders --where id=2b000000-0000-0000-0000-000000000000")
+                        .lines())
+                .containsExactly(low);
+        assertThat(run("read web.orders --where id=d4000000-0000-0000-0000-000000000000")
+                        .lines())
+                .containsExactly(high);
         assertThat(run("read web.orders --where price>=10").lines()).containsExactly(high);
     }
 
