@@ -6,7 +6,6 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-from pyiceberg.expressions import EqualTo, GreaterThan
 from pyiceberg.schema import Schema
 from pyiceberg.table import Table
 from pyiceberg.transforms import IdentityTransform
@@ -46,13 +45,13 @@ def test_filters_a_widened_column(
     stale = tenant.pyiceberg().load_table(table.name())
 
     table.update_schema().update_column("v", wide).commit()
-    assert ids_in(table, row_filter=EqualTo("v", values[0])) == [0]
+    assert ids_in(table, row_filter=f"v = {values[0]}") == [0]
 
     append(table, 2, values[2])
-    assert ids_in(table, row_filter=GreaterThan("v", values[0])) == [1, 2]
-    assert len(list(table.scan(row_filter=EqualTo("v", values[1])).plan_files())) == 1
-    assert ids_in(table, row_filter=EqualTo("v", values[1]), snapshot_id=before) == [1]
-    assert ids_in(stale, row_filter=EqualTo("v", values[1])) == [1]
+    assert ids_in(table, row_filter=f"v > {values[0]}") == [1, 2]
+    assert len(list(table.scan(row_filter=f"v = {values[1]}").plan_files())) == 1
+    assert ids_in(table, row_filter=f"v = {values[1]}", snapshot_id=before) == [1]
+    assert ids_in(stale, row_filter=f"v = {values[1]}") == [1]
 
-    table.delete(EqualTo("v", values[0]))
+    table.delete(f"v = {values[0]}")
     assert ids_in(table) == [1, 2]

@@ -53,20 +53,7 @@ final class Edges {
                         .toList();
             case LONG -> boxed(around(Long.MIN_VALUE, Long.MAX_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE, 0, -100));
             case TIME -> List.of(0L, 1L, HOUR, DAY - 1);
-            case TIMESTAMP ->
-                boxed(around(
-                        Long.MIN_VALUE,
-                        Long.MAX_VALUE,
-                        0,
-                        -HOUR,
-                        -DAY,
-                        -365 * DAY,
-                        -365 * DAY + 999_999,
-                        -DAY + 999_999,
-                        -365 * DAY + 15 * HOUR,
-                        20_000 * DAY,
-                        Integer.MAX_VALUE * HOUR + HOUR,
-                        Integer.MIN_VALUE * HOUR));
+            case TIMESTAMP -> timestamps();
             case FLOAT ->
                 List.of(
                         Float.NEGATIVE_INFINITY,
@@ -143,6 +130,22 @@ final class Edges {
             case ByteBuffer bytes -> ByteBuffers.toByteArray(bytes);
             default -> value.toString().getBytes(UTF_8);
         };
+    }
+
+    private static List<Object> timestamps() {
+        return boxed(around(
+                Long.MIN_VALUE,
+                Long.MAX_VALUE,
+                0,
+                -HOUR,
+                -DAY,
+                -365 * DAY,
+                -365 * DAY + 999_999,
+                -DAY + 999_999,
+                -365 * DAY + 15 * HOUR,
+                20_000 * DAY,
+                Integer.MAX_VALUE * HOUR + HOUR,
+                Integer.MIN_VALUE * HOUR));
     }
 
     private static List<Object> decimals(Types.DecimalType type) {
