@@ -20,10 +20,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
 
-/** RocksDB's background work. */
+/** RocksDB's background work. Its threads belong to the whole process, and one test takes them away. */
+@Isolated
 class RocksTuningTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int VALUE_BYTES = 1 << 10;
