@@ -24,6 +24,7 @@ PARTITION_VALUES = {
     "timestamptz": (pa.timestamp("us", "UTC"), MOMENT.replace(tzinfo=datetime.UTC)),
     "string": (pa.string(), "São Paulo/../a+b?c#d=%"),
     "binary": (pa.binary(), b"\x00\xff"),
+    "fixed": (pa.binary(2), b"\x7f\x00"),
 }
 
 

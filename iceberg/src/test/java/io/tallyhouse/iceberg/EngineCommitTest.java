@@ -9,18 +9,26 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
@@ -72,6 +80,36 @@ class EngineCommitTest {
                         .containsExactly(deletes.location()));
         assertThat(Lake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(1)))
                 .containsExactly(passing.location());
+    }
+
+    @Test
+    void aPartitionOfAFixedIsImportedAndRenderedAsValidAvro() throws IOException {
+        Schema schema = new Schema(Types.NestedField.optional(1, "code", Types.FixedType.ofLength(2)));
+        PartitionSpec spec = PartitionSpec.builderFor(schema).identity("code").build();
+        TableRef coded = lake.memory.createTable(schema, spec, Map.of());
+        ByteBuffer code = ByteBuffer.wrap(new byte[] {0x7f, 0});
+        PartitionData partition = new PartitionData(spec.partitionType());
+        partition.set(0, code.duplicate());
+        lake.engine(coded)
+                .newAppend()
+                .appendFile(DataFiles.builder(spec)
+                        .withPath(lake.upload(coded, "data/coded.parquet"))
+                        .withPartition(partition)
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+
+        Table loaded = lake.engine(coded);
+        assertThat(Lake.tasks(loaded.newScan()).getFirst().partition().get(0, ByteBuffer.class))
+                .isEqualTo(code);
+        String manifest =
+                loaded.currentSnapshot().dataManifests(loaded.io()).getFirst().path();
+        try (var plain = new DataFileStream<GenericRecord>(
+                loaded.io().newInputFile(manifest).newStream(), new GenericDatumReader<>())) {
+            GenericRecord file = (GenericRecord) plain.next().get("data_file");
+            assertThat(((GenericRecord) file.get("partition")).get(0)).isEqualTo(code);
+        }
     }
 
     @Test

@@ -1,12 +1,16 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.common.collect.Lists;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
 
 /**
  * Checks that Avro records are what they claim, without building them. Avro's readers allocate whatever length a file
@@ -22,7 +26,11 @@ final class AvroShape {
     /** Nulls and nested records take no bytes, but honest files have only a few of them for each byte. */
     private static final int MAX_VALUES_PER_BYTE = 8;
 
+    private record Fixed(int bytesLeft, int length) {}
+
     private final Schema schema;
+    private final List<Fixed> bareValues = new ArrayList<>();
+    private boolean fixedHasLength;
     private long valuesLeft = MAX_SCHEMA_NODES;
 
     AvroShape(String schemaJson) {
@@ -32,7 +40,23 @@ final class AvroShape {
         checkSchema(schema, 0);
     }
 
-    void check(byte[] block, long records) throws IOException {
+    /**
+     * Checks a block, and returns it as Iceberg 1.12 can read it. That library writes and expects a length before a partition
+     * value of the type {@code fixed}. Avro has none there, and other engines write none.
+     */
+    byte[] checked(byte[] block, long records) throws IOException {
+        try {
+            check(block, records, true);
+            return block;
+        } catch (IOException | RuntimeException notIcebergs) {
+            check(block, records, false);
+            return withLengths(block);
+        }
+    }
+
+    private void check(byte[] block, long records, boolean withLengths) throws IOException {
+        fixedHasLength = withLengths;
+        bareValues.clear();
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(block, null);
         long blockValuesLeft = (long) MAX_VALUES_PER_BYTE * block.length;
         for (long record = 0; record < records; record++) {
@@ -44,6 +68,20 @@ final class AvroShape {
         if (!in.isEnd()) {
             throw new IOException("a block is longer than its records");
         }
+    }
+
+    private byte[] withLengths(byte[] block) throws IOException {
+        ByteArrayOutputStream copy = new ByteArrayOutputStream(block.length);
+        BinaryEncoder out = EncoderFactory.get().directBinaryEncoder(copy, null);
+        int copied = 0;
+        for (Fixed fixed : bareValues) {
+            int start = block.length - fixed.bytesLeft();
+            out.writeFixed(block, copied, start - copied);
+            out.writeInt(fixed.length());
+            copied = start;
+        }
+        out.writeFixed(block, copied, block.length - copied);
+        return copy.toByteArray();
     }
 
     private void checkSchema(Schema type, int depth) {
@@ -74,13 +112,28 @@ final class AvroShape {
             case ARRAY -> skipItems(in, false, type.getElementType());
             case MAP -> skipItems(in, true, type.getValueType());
             case STRING, BYTES -> skipSized(in);
-            case FIXED -> in.skipFixed(type.getFixedSize());
+            case FIXED -> skipFixed(type, in);
             case INT, LONG, ENUM -> in.readLong();
             case FLOAT -> in.readFloat();
             case DOUBLE -> in.readDouble();
             case BOOLEAN -> in.readBoolean();
             case NULL -> in.readNull();
         }
+    }
+
+    private void skipFixed(Schema type, BinaryDecoder in) throws IOException {
+        // Decimals and UUIDs are fixed too, and never have a length.
+        boolean isPlain = type.getLogicalType() == null;
+        if (isPlain && fixedHasLength && in.readInt() != type.getFixedSize()) {
+            throw new IOException("a fixed value has another length");
+        }
+        if (isPlain && !fixedHasLength) {
+            if (bareValues.size() == MAX_RECORD_VALUES) {
+                throw new IOException("a block has too many fixed values");
+            }
+            bareValues.add(new Fixed(in.inputStream().available(), type.getFixedSize()));
+        }
+        in.skipFixed(type.getFixedSize());
     }
 
     private void skipItems(BinaryDecoder in, boolean keyed, Schema item) throws IOException {

@@ -76,8 +76,9 @@ final class UntrustedAvro {
             if (records < 0 || !Arrays.equals(in.readNBytes(sync.length), sync)) {
                 throw new IOException("a block is damaged");
             }
-            shape.check(block, records);
-            piece.write(block);
+            byte[] checked = shape.checked(block, records);
+            memory.take((long) COPIES * (checked.length - block.length));
+            piece.write(checked);
             pieceRecords += records;
             more = hasMore(in);
             if (pieceRecords > 0 && (!more || piece.size() >= PIECE_BYTES)) {

@@ -4,6 +4,8 @@ import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.catalog.FileEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.CoreInternals.LiveEntry;
@@ -13,8 +15,12 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 
 /** A manifest that is being written for one snapshot. */
 final class OpenManifest<F extends ContentFile<F>> {
@@ -29,7 +35,8 @@ final class OpenManifest<F extends ContentFile<F>> {
         this.writer = writer;
     }
 
-    static OpenManifest<?> of(ManifestContent content, PartitionSpec spec, OutputFile output, long shownId) {
+    static OpenManifest<?> of(ManifestContent content, PartitionSpec shown, OutputFile output, long shownId) {
+        PartitionSpec spec = withoutFixed(shown);
         return content == ManifestContent.DATA
                 ? new OpenManifest<>(DataFile.class, ManifestFiles.write(2, spec, output, shownId))
                 : new OpenManifest<>(DeleteFile.class, ManifestFiles.writeDeleteManifest(2, spec, output, shownId));
@@ -65,6 +72,22 @@ final class OpenManifest<F extends ContentFile<F>> {
         }
         ManifestFile written = writer.toManifestFile();
         return CoreInternals.committed(written, snapshotId, rendition.summaries(written));
+    }
+
+    /**
+     * Iceberg 1.12 writes and expects a length before a partition value of the type {@code fixed}. Other readers follow the
+     * file's Avro schema, in which only {@code binary} has one. So that is the one form which all of them read.
+     */
+    private static PartitionSpec withoutFixed(PartitionSpec spec) {
+        Map<Integer, Type> binary = new HashMap<>();
+        for (PartitionField field : spec.fields()) {
+            if (spec.partitionType().field(field.fieldId()).type() instanceof Types.FixedType) {
+                binary.put(field.sourceId(), Types.BinaryType.get());
+            }
+        }
+        return binary.isEmpty()
+                ? spec
+                : CoreInternals.bindUnchecked(spec.toUnbound(), TypeUtil.replaceFieldTypes(spec.schema(), binary));
     }
 
     private F counted(ContentFile<?> file) {
