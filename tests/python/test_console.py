@@ -331,6 +331,8 @@ def test_the_operator_sets_a_limit_and_sees_the_tenant_throttled(browser: Browse
 
     browser.press("Tenants")
     browser.type("[type=search]", tenant.name)
+    # The search redraws the list, and a click on a link that is being replaced is lost.
+    browser.until(lambda: browser.rows(".slot") == [[tenant.name, "active"]])
     browser.press(tenant.name)
     browser.press("Edit limits")
     browser.type("[name=reads]", "2")
