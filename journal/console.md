@@ -46,6 +46,23 @@ at a load average near 160. Times are in Chromium, from the change of address, a
 Typing adds a pause of 150 ms. The totals take one request for each row, so the names are drawn first. CI does not make that
 many tables: it makes 120, and checks that a search finds names beyond the first page without reading the pages between.
 
+## Doing a thing once
+
+We thought that disabling Run during its request stopped a double click. But the request is answered in milliseconds, so the button was back before the second
+click. Disabling it until the statement ends would not do either, since a small `INSERT` ends that soon too. There are three guards, for three causes:
+
+| cause | guard |
+|---|---|
+| one gesture makes several events | the page drops a second click on a primary button, and an Enter that repeats. A held Enter had also been able to open a dialog, submit it and dismiss the secret |
+| an impatient press | Run ignores the text that is still running |
+| a lost reply | each press had drawn a new key. Now a change keeps its key in `sessionStorage` until an answer settles it, whichever button or page sends it again |
+
+The price of the last is that the same `SELECT`, run again in that tab after a lost reply, shows the first one's result. "Try again" goes once the editor changes. Sending
+the new text instead was rejected: it might be half of a `DELETE`.
+
+Rotating your own credential with no overlap ended the session's token, the list's refresh got a 401, and the sign-out reloaded the page under the only copy of the secret. The tab
+now signs in with the new secret, and no 401 ends a session while a dialog is open. The operator's Stop took any 200 for success, though a cancel also answers 200 for a query that has ended.
+
 ## Wrong guesses
 
 - The first usage page took the difference of any two readings. Each node counts from its own start, so behind a balancer

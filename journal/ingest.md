@@ -56,6 +56,31 @@ Two refusals were false as well. A resend's fingerprint covered the body alone, 
 acknowledged and ignored. And when the shard refused our own file as too old, the sender got a final 400 while its twin landed through
 another node; the torture run found that with a clock step. It is now a 429.
 
+## Guesses that changed a value's meaning
+
+A first post with `"plan": "pro"` and `"plan": 5` made a JSON column, so `plan = 'pro'` found nothing. Keeping `5` apart from `"5"` had seemed the careful
+choice, but nobody compares with `'"pro"'`.
+
+| option | against |
+|---|---|
+| refuse the post | ordinary drift would block a stream |
+| a plain `string` column | it refuses the next post's `7` |
+| let every `string` column take numbers | a declared column would stop catching mistakes |
+| drop the quotes in every JSON column | one `"none"` would make `props ->> 'a'` fail for the whole table |
+| **a second comment, `any value`: strings as they are, the rest as JSON** | `5` and `"5"` become the same |
+
+A column that began with only objects or arrays is still JSON, and a later string in it has quotes.
+
+`.097` made a column text, because the guess had its own pattern for numbers, narrower than the reader's. So did `5.`, `+1.5`, `,097`, `1,5E+03` and pandas'
+`inf`. Some of these may really be text: a column of `+49`, or someone named Nan. They count as numbers only beside a value that surely is one. With `decimal-mark` set,
+`1.234,5` fitted no type and fell back to text in silence, right after we had told its sender to set the mark; it is refused now. `n/a` beside numbers
+still makes text. Reading it as null would be a guess that loses something.
+
+A post over 1,000 days left an empty table, since the first reading had no partitions. Staging the table and naming it after the commit would cover every refusal,
+but each refused or racing first post would leave a hidden table until its time ran out. Dropping it afterwards could take another sender's rows along. So the post
+is read once more with the table's real partitioning, and its key's age is checked, before anything is made. The command does the same for Parquet. A 429
+after the create still leaves the table, for the resend to fill.
+
 ## Batching
 
 A post waits as its own bytes, which the gateway already counts, and is parsed when its batch is made. A batch that loses to

@@ -38,5 +38,29 @@ single runs of 4 s after a warm-up, on a 32-core machine that was busy with othe
 | GET | 91,000 | 125 µs |
 
 That is nine times the peak load's uploads, so nothing was tuned. On one core, CRC32 ran at 48 GB/s, SHA-256 at 1.6, our
-table-driven CRC64NVME at 1.5 and MD5 at 0.7. MD5 is the slowest of those and the store does not keep one, so an ETag is the
-write id, with the suffix that tells clients not to compare it with their own MD5.
+table-driven CRC64NVME at 1.5 and MD5 at 0.7.
+
+## The ETag
+
+MD5 is the slowest of those, so at first an ETag was the write id, with the suffix `-1` that marks a multipart upload. We assumed that every client
+skips its check on seeing that. AWS SDK 2.29 does not: after each PutObject it hex-decodes the ETag, and throws. Iceberg 1.8 and 1.9 ship that
+SDK, and our tests had only a later one, which checks a CRC instead.
+
+| option | against |
+|---|---|
+| no ETag in the reply, or a header that claims encryption, which turns the check off | false, and other clients need the tag |
+| the MD5 in the PUT's reply only | `If-Match` with that tag would fail |
+| the store hashes every object | compaction, ingest and parts would pay for a value that nobody checks |
+| **the front hashes a single PUT, and the store keeps the 16 bytes** | 18 more bytes in each such object's row |
+
+Objects with no MD5 keep the old form, which that SDK reads without complaint. A PUT that resends the bytes of such an object is answered with their MD5 all the same.
+
+The cost was measured on a machine with a load average near 40. UploadPart takes the same path without the MD5, so the two alternated, from boto3 to three nodes on three cores:
+
+| size | MD5 alone | UploadPart, median and least | PutObject |
+|---|---|---|---|
+| 5 KB, 1,500 times | 9 µs | 7.96 ms, 5.81 ms | 8.06 ms, 5.88 ms |
+| 32 MiB, 14 times | 59 ms, at 1.8 ms a MiB | 280 ms, 224 ms | 317 ms, 279 ms |
+
+At the peak load's 10,000 small uploads a second that is a tenth of a core. A large single PUT is 13 to 25% slower, since the digest runs on the thread that
+reads the body. MD5 cannot be split, but it could run beside the other checksums on a second thread. That was not tried: stock clients send large files in parts.

@@ -257,13 +257,19 @@ def test_a_secret_stays_on_screen_even_if_the_session_ends(console: Browser) -> 
 
 
 def test_stop_says_when_the_write_had_already_landed(browser: Browser, tenant: Tenant) -> None:
-    slow = f"INSERT INTO {NAMESPACE}.{tenant.create_table().name} (id) SELECT 1 WHERE sleep_ms(5000) IS NULL"
+    insert = f"INSERT INTO {NAMESPACE}.{tenant.create_table().name} (id) VALUES (1)"
+    query = tenant.call("POST", "queries", json={"sql": insert})["query-id"]
+    browser.until(lambda: tenant.call("GET", f"queries/{query}?wait-ms=5000")["state"] == "finished")
     as_operator(browser, tenant.cluster)
     browser.sees("Operator", ".who")
-    query = tenant.call("POST", "queries", json={"sql": slow})["query-id"]
+    # The tenant's own listing keeps a query that has ended, as a page that was drawn earlier does.
+    browser.script(
+        """const [listing] = arguments, real = window.fetch;
+           window.fetch = (url, request) => real(url.replace("/admin/v1/queries", listing), request);""",
+        f"/admin/v1/tenants/{tenant.name}/queries",
+    )
     browser.press("Queries")
     browser.press("Stop")
-    browser.until(lambda: tenant.call("GET", f"queries/{query}?wait-ms=5000")["state"] == "finished")
     browser.press("Cancel the query")
     browser.sees("its write has landed", "dialog [role=alert]")
 

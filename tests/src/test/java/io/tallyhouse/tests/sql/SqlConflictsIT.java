@@ -78,6 +78,19 @@ class SqlConflictsIT extends SqlTest {
     }
 
     @Test
+    void mergesThatNameTheirPartitionsStopEachOtherOnlyWithinOne() {
+        run("CREATE TABLE t (day DATE, k INTEGER, n INTEGER) PARTITIONED BY (day)");
+        String merge = "MERGE INTO t USING (SELECT %2$d AS k) s ON t.k = s.k AND t.day = '%1$s'"
+                + " WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES ('%1$s', s.k, 1)";
+
+        assertThat(startsOver(merge.formatted("2027-01-05", 1), () -> run(merge.formatted("2027-01-06", 1))))
+                .isFalse();
+        assertThat(startsOver(merge.formatted("2027-01-05", 2), () -> run(merge.formatted("2027-01-05", 2))))
+                .isTrue();
+        assertRows("SELECT day(day), k, n FROM t", "5|1|1", "6|1|1", "5|2|2");
+    }
+
+    @Test
     void anOverlapIsFoundBehindLaterEditsOfOtherRows() {
         run(CREATE);
         run("INSERT INTO t VALUES (1, 0)");
