@@ -90,8 +90,9 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
     /** 0.1.0 did not note a replacement in the definition. */
     private boolean showsReplacement(Schema then, long head) {
         boolean isUnreadable = TypeUtil.indexById(then.asStruct()).values().stream()
-                .anyMatch(field -> now.schema().findType(field.fieldId()) instanceof Type type
-                        && !TypeChanges.canRead(field.type(), type));
+                .filter(field -> now.schema().findField(field.fieldId()) != null)
+                .anyMatch(
+                        field -> !TypeChanges.canRead(field.type(), now.schema().findType(field.fieldId())));
         Snapshot last = restored;
         while (!isUnreadable && last.getId() < head) {
             List<Snapshot> page = tables.snapshots(TableRef.byId(table), last.getId(), SNAPSHOTS_PER_PAGE);

@@ -70,7 +70,7 @@ public final class NameHistories {
     /** The history to store. Refuses one that cannot be brought within the limits. */
     public static NameHistory bounded(NameHistory history, Schema schema) {
         NameHistory.Builder kept = history.toBuilder().clearFormer();
-        long excessBytes = history.getSerializedSize() - MAX_FORMER_BYTES;
+        int excessBytes = history.getSerializedSize() - MAX_FORMER_BYTES;
         for (NameHistory.Former former : history.getFormerList()) {
             if (excessBytes > 0 && schema.findField(former.getId()) == null) {
                 excessBytes -= former.getSerializedSize();

@@ -27,7 +27,6 @@ import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
-import org.apache.iceberg.types.Types;
 
 /** Gives a table its definition and its rows at once, which only Iceberg's form of commit can do. */
 public final class Redefinition {
@@ -78,9 +77,10 @@ public final class Redefinition {
         List<String> retyped = wanted.spec().fields().stream()
                 .map(field -> wanted.schema().findColumnName(field.sourceId()))
                 .distinct()
-                .filter(path -> present.findField(path) instanceof Types.NestedField old
-                        && !partitioned.contains(old.fieldId())
-                        && !TypeChanges.canRead(old.type(), wanted.schema().findType(path)))
+                .filter(path -> present.findField(path) != null
+                        && !partitioned.contains(present.findField(path).fieldId())
+                        && !TypeChanges.canRead(
+                                present.findType(path), wanted.schema().findType(path)))
                 .toList();
         if (!retyped.isEmpty()) {
             UpdateSchema rename = draft.table().updateSchema();
