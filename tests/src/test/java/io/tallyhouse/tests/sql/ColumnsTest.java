@@ -22,6 +22,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.io.CloseableIterable;
@@ -31,6 +32,7 @@ import org.apache.iceberg.parquet.Parquet;
 /** Commits files as foreign writers make them to the table {@code t}, and asks every reader what it holds. */
 abstract class ColumnsTest extends SqlTest {
     static final String UNCOMPACTED = " WITH ('compaction.enabled' = 'false')";
+    private static final int CROWD = 130;
 
     /** @param ids in DuckDB's syntax, or empty for a file without any */
     DataFile upload(String row, String ids) {
@@ -74,15 +76,15 @@ abstract class ColumnsTest extends SqlTest {
         }
     }
 
-    /** Compaction waits for four files, so this first adds that many, each with the row {@code id = -1}. */
+    /** Compaction comes at once only to a crowd of files, so this first adds one, each with the row {@code id = -1}. */
     void compact() {
-        for (int copy = 0; copy < 4; copy++) {
-            run("INSERT INTO t (id) VALUES (-1)");
-        }
-        long files = table("t").files().stream().count();
+        Table table = table("t");
+        List<Record> row = List.of(GenericRecord.create(table.schema()).copy("id", -1L));
+        table.commit(Commit.append(IntStream.range(0, CROWD)
+                .mapToObj(_ -> table.write(row).getFirst())
+                .toList()));
         alter("RESET ('compaction.enabled')");
-        await().atMost(TestCluster.PATIENCE)
-                .until(() -> table("t").files().stream().count() < files);
+        await().atMost(TestCluster.PATIENCE).until(() -> table.files().paths().size() < CROWD);
         alter("SET ('compaction.enabled' = 'false')");
     }
 
