@@ -1542,7 +1542,7 @@ components:
     filter:
       name: filter
       in: query
-      description: An Iceberg expression as JSON, over the current schema's names
+      description: An Iceberg expression as JSON, over the names of the listing's schema
       schema: {type: string}
   schemas:
     Query:

@@ -24,8 +24,8 @@ their spelling.
 
 Objects stay JSON text. Making structs of them would let one customer's map keyed by user id use up the columns.
 
-A dropped column's name is found in the table's old schemas, which the catalog keeps, so no drop has to record anything.
-They are read only when a field has no column, and once a node. The same look-up sends a renamed column's old name to it.
+A dropped column's name was first looked for in the table's old schemas, and is now in its [history of names](column-identity.md).
+The same look-up sends a renamed column's old name to it.
 A value for a dropped column refuses the request: leaving it out unasked would be a silent loss.
 
 ## What messy files showed
