@@ -81,6 +81,11 @@ only learners answer, which the first 400 seeds found three times. It would send
 committed; that member may be the only one left with some commits, and could then not stand. And a follower's log records a
 commit only two entries later, so the leader writes two empty entries after each change.
 
+**Both of a pair in doubt.** We first let two rebooted survivors recover from each other, so that a power cut beside a dead
+machine would heal too. A review found the hole: copy both disks while the third is out, let it return and commit, then put
+both copies back and start them first. They agree with each other, and the third holds the proof that they are wrong. So
+they now wait for it, or for an operator's word for one of them.
+
 ### How soon
 
 Torture may reboot a second node 2.5 s after it killed the first, so the wait must be short. Seeds 1 to 3,600, of 12 s of

@@ -71,6 +71,7 @@ public record Hearing(List<Standing> standings) {
     /** Whether the answers are sure to show every committed entry. One that no voter has proves a lost majority. */
     boolean showsEveryCommit() {
         return attendances().allMatch(Attendance::witnessesEveryMajority)
+                && missedOutsiders().isEmpty()
                 && bestLogOfAVoter().getIndex() >= committedIndex();
     }
 
@@ -95,7 +96,10 @@ public record Hearing(List<Standing> standings) {
         if (leader().isPresent() || best().isEmpty()) {
             return Optional.empty();
         }
-        List<String> silent = nodes(Attendance::silent);
+        List<String> silent = Stream.concat(nodes(Attendance::silent).stream(), missedOutsiders().stream())
+                .distinct()
+                .sorted()
+                .toList();
         List<String> unproven = nodes(Attendance::doubtful);
         List<String> lost = nodes(heard ->
                 Stream.concat(heard.lost().stream(), heard.knownOld().stream()).toList());
@@ -135,6 +139,15 @@ public record Hearing(List<Standing> standings) {
     boolean isPairWithLostVoter() {
         Attendance voters = newestVoters();
         return voters.voters() == 2 && voters.lost().size() == 1;
+    }
+
+    /** Two copies from a time when the third was out agree with each other, and only the third knows that it returned. */
+    private List<String> missedOutsiders() {
+        Members members = best().orElseThrow().getEffective();
+        Attendance voters = Attendance.of(members.getVotersList(), standings, bestLogOfAVoter());
+        return voters.doubtful().size() < voters.voters()
+                ? List.of()
+                : Attendance.of(members.getOutList(), standings).silent();
     }
 
     private boolean canElect() {

@@ -66,6 +66,21 @@ class RecoveryTest {
                 .isEmpty();
     }
 
+    @Test
+    void bothOfAPairThatMayBeOldCopiesNeedTheMemberThatIsOut() {
+        Members pair = voters("ab").toBuilder()
+                .addLearners(member("c"))
+                .addOut(member("c"))
+                .build();
+        Standing own = standing("a", pair, 1, 5);
+        Standing partner =
+                standing("b", pair, 1, 5).toBuilder().setRecovering(true).build();
+
+        assertThat(Recovery.weigh(own, List.of(partner))).isEmpty();
+        assertThat(Recovery.weigh(own, List.of(partner, standing("c", voters("abc"), 1, 9))))
+                .contains(new Recovery.Verdict(1, LogPoints.of(1, 9), 0));
+    }
+
     /** Unless its being out is committed, the third may have gone on with the voter that is now lost. */
     @Test
     void theLastOfAPairIsWholeOnlyIfNoMajorityCanHaveActedWithoutIt() {

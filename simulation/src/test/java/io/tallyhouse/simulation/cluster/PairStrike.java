@@ -73,6 +73,7 @@ public final class PairStrike {
         if (leavesNoEvidence) {
             stopWriting();
             cluster.awaitHealthy();
+            third.kill();
         } else if (lags) {
             third.kill();
             world.sleep(chance.nanos(200, 5_000));
