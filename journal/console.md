@@ -53,7 +53,7 @@ click. Disabling it until the statement ends would not do either, since a small 
 
 | cause | guard |
 |---|---|
-| one gesture makes several events | the page drops a second click on a primary button, and an Enter that repeats. A held Enter had also been able to open a dialog, submit it and dismiss the secret |
+| one gesture makes several events | the page drops a second click on a primary button, and an Enter that repeats. It covers every page, since a held Enter could also open a dialog, submit it and dismiss the secret |
 | an impatient press | Run ignores the text that is still running |
 | a lost reply | each press had drawn a new key. Now a change keeps its key in `sessionStorage` until an answer settles it, whichever button or page sends it again |
 

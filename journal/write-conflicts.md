@@ -6,7 +6,7 @@ Two overlapping `MERGE`s that upserted one new key both inserted it. The catalog
 removes was gone. A statement that only inserts removes nothing, so it was sent as a plain append. The manual even said so, and called it snapshot
 isolation, but nobody who writes a `MERGE` wants it.
 
-Listing the siblings showed that the key was not the point. All of these share no file with their rival, and gave a table that no order of the two gives:
+Listing the siblings showed that the key was not the point. None of these shares a file with its rival, so each landed on rows that the other had changed:
 
 | overtaken | by |
 |---|---|
