@@ -85,7 +85,17 @@ test caught it, and the Java test now commits as an engine.
 
 Two failures of that test were PyIceberg's own. It reads a double partition value as a float, and never finds a UUID partition by equality.
 
+## The sign of zero
+
+DuckDB's Parquet dictionary takes the two zeros for one value. Sixty rows, half of each, came back all negative, and an `UPDATE` of another
+column changed them too. No filter notices, but an equality delete does.
+
+| option | verdict |
+|---|---|
+| No dictionaries for any table with a float | Not built. The switch is for all columns, so nearly every table would lose them for its strings. |
+| Fail on a negative zero, and write again without dictionaries | Not built. The error would end the statement's transaction. |
+| **Count negative zeros with a sequence, and write again if there were any** | Other writes pay one comparison for each float. Such a write runs its query twice. |
+
 ## Left open
 
-DuckDB's dictionary treats the two zeros as one, so SQL can store 0.0 as -0.0 or the reverse in a column that has both. They compare equal, so
-no filter's answer changes. `T/statistics` joins UUID bounds and null counts as they were given.
+`T/statistics` joins UUID bounds and null counts as they were given.

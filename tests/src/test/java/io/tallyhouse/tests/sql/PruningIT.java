@@ -200,6 +200,34 @@ class PruningIT extends SqlTest {
     }
 
     @Test
+    void sqlKeepsTheSignOfEachZero() {
+        String signs = "SELECT count(*), count_if(signbit(v))::INTEGER, count_if(signbit(deep.l[1]))::INTEGER FROM t";
+        for (String partitioning : List.of("", "PARTITIONED BY (bucket(2, n))")) {
+            run(
+                    "CREATE OR REPLACE TABLE t %s AS SELECT n, v, {l: [v::FLOAT]} AS deep FROM (SELECT n, (['-0.0', '0.0'][n %% 2 + 1])::DOUBLE AS v FROM range(200) AS r(n))"
+                            .formatted(partitioning));
+            assertRows(signs, "200|100|100");
+
+            streaming.run(tenant, "UPDATE t SET n = n + 1");
+            run("MERGE INTO t USING (SELECT 1 AS n) AS s USING (n) WHEN MATCHED THEN UPDATE SET n = 0");
+            assertRows(signs, "200|100|100");
+        }
+    }
+
+    @Test
+    void sqlWritesOtherFloatsWithADictionaryAndNoBloomFilter() throws IOException {
+        run("CREATE TABLE t AS SELECT (range % 2)::DOUBLE AS v FROM range(200)");
+        DataFile file = table("t").files().dataFiles().getFirst();
+        Path local = scratch.resolve(UUID.randomUUID() + ".parquet");
+        Files.write(local, table("t").storage().read(file.location(), 0, (int) file.fileSizeInBytes()));
+
+        assertThat(plain.rows(
+                        "SELECT encodings LIKE '%%DICTIONARY%%', bloom_filter_offset IS NULL FROM parquet_metadata('%s')"
+                                .formatted(local)))
+                .containsExactly("true|true");
+    }
+
+    @Test
     void findsANumberThatIsNullBecauseItsStructIs() {
         create("STRUCT(x DOUBLE)", "");
         Record inner = GenericRecord.create(table("t").schema().findType("v").asStructType());

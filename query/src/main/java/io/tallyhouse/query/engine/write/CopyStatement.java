@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.write;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,31 @@ import org.apache.iceberg.types.Types;
 final class CopyStatement {
     static final long TARGET_FILE_BYTES = 128 << 20;
 
+    private static final String NEGATIVE_ZEROS = "nextval('negative_zeros')";
+
     private CopyStatement() {}
 
+    /**
+     * DuckDB's dictionaries store both zeros as whichever comes first, and only all of them can be turned off. So rows with
+     * a negative zero are written a second time without. A sequence counts those, as an error would end the transaction.
+     */
+    static void run(Sandbox sandbox, String query, Schema schema, List<String> partitionKeys, String directory) {
+        String copy = of(query, schema, partitionKeys, directory, "");
+        if (schema.columns().stream()
+                .allMatch(column -> Oddity.NEGATIVE_ZERO.in(column).isEmpty())) {
+            sandbox.run(copy);
+        } else if (!sandbox.run(
+                        "CREATE OR REPLACE TEMP SEQUENCE negative_zeros",
+                        copy,
+                        "SELECT CAST(%s AS VARCHAR)".formatted(NEGATIVE_ZEROS))
+                .equals("1")) {
+            sandbox.run(of(query, schema, partitionKeys, directory, ", OVERWRITE true, DICTIONARY_SIZE_LIMIT 0"));
+        }
+    }
+
     /** @param partitionKeys expressions over the table's columns; rows share a file only if all of them are equal */
-    static String of(String query, Schema schema, List<String> partitionKeys, String directory) {
+    private static String of(
+            String query, Schema schema, List<String> partitionKeys, String directory, String options) {
         List<Types.NestedField> columns = schema.columns();
         List<String> typed = IntStream.range(0, columns.size())
                 .mapToObj(position ->
@@ -31,7 +53,7 @@ final class CopyStatement {
             selected.add(key + " AS " + keyNames.getLast());
         }
         // DuckDB, wherever it runs, misreads bloom filters: see BloomFilters.
-        return "COPY (SELECT %s FROM (SELECT %s FROM (%s))) TO %s (FORMAT parquet, COMPRESSION zstd, WRITE_BLOOM_FILTER false, FIELD_IDS {%s}, %s)"
+        return "COPY (SELECT %s FROM (SELECT %s FROM (%s))) TO %s (FORMAT parquet, COMPRESSION zstd, WRITE_BLOOM_FILTER false, FIELD_IDS {%s}, %s%s)"
                 .formatted(
                         String.join(", ", selected),
                         String.join(", ", typed),
@@ -40,7 +62,8 @@ final class CopyStatement {
                         Sql.list(columns, CopyStatement::fieldId),
                         keyNames.isEmpty()
                                 ? "FILE_SIZE_BYTES " + TARGET_FILE_BYTES
-                                : "PARTITION_BY (%s)".formatted(String.join(", ", keyNames)));
+                                : "PARTITION_BY (%s)".formatted(String.join(", ", keyNames)),
+                        options);
     }
 
     private static String fieldId(Types.NestedField field) {
@@ -59,59 +82,19 @@ final class CopyStatement {
 
     private static String checked(Types.NestedField column) {
         String name = Sql.name(column.name());
-        StringBuilder refusals = new StringBuilder();
-        for (Fault fault : Fault.values()) {
-            List<String> conditions = fault.within(name, column, 0);
-            if (!conditions.isEmpty()) {
-                refusals.append(" WHEN %s THEN error(%s)"
-                        .formatted(
-                                String.join(" OR ", conditions),
-                                Sql.string("column " + column.name() + " has " + fault.what)));
-            }
-        }
-        return refusals.isEmpty() ? name : "CASE%s ELSE %s END AS %s".formatted(refusals, name, name);
+        String cases = when(Oddity.MISSING, column, refusal(column, "a NULL where the table requires a value"))
+                + when(Oddity.END_OF_DAY, column, refusal(column, "the time 24:00:00, which a table cannot hold"))
+                + when(Oddity.NEGATIVE_ZERO, column, "CASE WHEN %s > 0 THEN %s END".formatted(NEGATIVE_ZEROS, name));
+        return cases.isEmpty() ? name : "CASE%s ELSE %s END AS %s".formatted(cases, name, name);
     }
 
-    /** What DuckDB can hold and the table cannot. */
-    private enum Fault {
-        MISSING("a NULL where the table requires a value", "%s IS NULL"),
-        END_OF_DAY("the time 24:00:00, which a table cannot hold", "%s >= TIME '24:00:00'");
+    private static String when(Oddity oddity, Types.NestedField column, String result) {
+        return oddity.in(column)
+                .map(found -> " WHEN %s THEN %s".formatted(found, result))
+                .orElse("");
+    }
 
-        final String what;
-        final String condition;
-
-        Fault(String what, String condition) {
-            this.what = what;
-            this.condition = condition;
-        }
-
-        /** Conditions that are true if the value, or any within it, has the fault. */
-        List<String> within(String value, Types.NestedField field, int depth) {
-            boolean applies =
-                    this == MISSING ? field.isRequired() : field.type().typeId() == Type.TypeID.TIME;
-            List<String> faults = new ArrayList<>(applies ? List.of(condition.formatted(value)) : List.of());
-            if (field.type() instanceof Types.StructType struct) {
-                for (Types.NestedField member : struct.fields()) {
-                    within("struct_extract(%s, %s)".formatted(value, Sql.string(member.name())), member, depth)
-                            .forEach(fault -> faults.add("(%s IS NOT NULL AND %s)".formatted(value, fault)));
-                }
-            } else if (field.type() instanceof Types.ListType list) {
-                faults.addAll(among(value, list.fields().getFirst(), depth));
-            } else if (field.type() instanceof Types.MapType map) {
-                // A key is never NULL, and looking takes time.
-                faults.addAll(among(
-                        "map_keys(%s)".formatted(value), map.fields().getFirst().asOptional(), depth));
-                faults.addAll(
-                        among("map_values(%s)".formatted(value), map.fields().getLast(), depth));
-            }
-            return faults;
-        }
-
-        private List<String> among(String items, Types.NestedField field, int depth) {
-            String item = Sql.name("#item" + depth);
-            return within(item, field, depth + 1).stream()
-                    .map(fault -> "len(list_filter(%s, lambda %s: %s)) > 0".formatted(items, item, fault))
-                    .toList();
-        }
+    private static String refusal(Types.NestedField column, String what) {
+        return "error(%s)".formatted(Sql.string("column " + column.name() + " has " + what));
     }
 }

@@ -53,7 +53,7 @@ record Outputs(Sandbox sandbox, Destination destination) {
     }
 
     private List<String> copy(String query, List<String> keys, String directory) {
-        sandbox.run(CopyStatement.of(query, destination.schema(), keys, directory));
+        CopyStatement.run(sandbox, query, destination.schema(), keys, directory);
         Path root = sandbox.resolve(directory);
         if (!Files.exists(root)) {
             return List.of();
