@@ -118,24 +118,17 @@ public final class FileEntries {
         List<Integer> ids = file.equalityFieldIds() == null ? List.of() : file.equalityFieldIds();
         require(!ids.isEmpty() && ids.size() <= MAX_LIST_LENGTH, file, "no usable equality-ids");
         for (int fieldId : ids) {
+            Type type = layout.schema().findType(fieldId);
+            // Compaction leaves a dropped column's values out, so a new delete by it would match different rows after.
+            require(type != null, file, "an equality id that names no column, or a dropped one");
             require(
-                    fieldId > 0 && fieldId <= layout.definition().getLastColumnId(),
-                    file,
-                    "an equality id that names no column");
-            require(
-                    isKey(layout.schema(), fieldId),
+                    type.isPrimitiveType() && layout.schema().accessorForField(fieldId) != null,
                     file,
                     "an equality id of a struct, list or map, or inside a list or map");
         }
         entry.setKind(FileKind.EQUALITY_DELETES)
                 .addAllEqualityIds(ids)
                 .addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
-    }
-
-    /** Iceberg defines equality only for primitives, at the top or inside structs. A dropped one is taken on trust. */
-    private static boolean isKey(Schema schema, int fieldId) {
-        Type type = schema.findType(fieldId);
-        return type == null || (type.isPrimitiveType() && schema.accessorForField(fieldId) != null);
     }
 
     /** Writers see null for a dropped column in every partition, so their deletes would miss the rows that they mean. */

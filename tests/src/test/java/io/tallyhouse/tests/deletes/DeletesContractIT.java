@@ -298,13 +298,17 @@ class DeletesContractIT {
     }
 
     @Test
-    void aDeleteThatNoReaderCouldPlaceIsRefused() throws IOException {
+    void aDeleteThatReadersCouldNotAgreeOnIsRefused() throws IOException {
         EditedTable edited = new EditedTable(CLUSTER, REGIONS, BY_REGION);
         DataFile eu = edited.append(row(1L, "EU"));
         edited.table.updateSchema(
                 change -> change.addColumn("s", Types.StructType.of(optional(9, "k", Types.IntegerType.get()))));
         DeleteFile byStruct = edited.keys(eu, List.of("s"), row(row(1)));
         assertThatThrownBy(() -> edited.commit(byStruct)).hasMessageContaining("an equality id of a struct");
+
+        DeleteFile late = edited.keys(eu, List.of("s.k"), row(row(1)));
+        edited.table.updateSchema(change -> change.deleteColumn("s"));
+        assertThatThrownBy(() -> edited.commit(late)).hasMessageContaining("names no column, or a dropped one");
 
         edited.table.updateSpec(change -> change.removeField("region"));
         edited.table.updateSchema(change -> change.deleteColumn("region"));
