@@ -29,6 +29,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** node3 misses writes that the other two acknowledge, and then those two lose them. */
 class RebuildIT {
     private static final TableIdentifier DROPPED = TableIdentifier.of(Events.NAMESPACE, "dropped");
+    private static final List<String> EVERYTHING = List.of("root", "shard 1", "shard 2", "shard 3", "store");
     private static final int KEPT_COMMITS = 10;
     private static final int ALL_COMMITS = 60;
 
@@ -77,7 +78,7 @@ class RebuildIT {
         first.rollBackDisk();
         second.rollBackDisk();
 
-        startAndSeeStopped("each of root, shards 1-3, store");
+        startAndSeeStopped(EVERYTHING);
         rebuildAndSeeNewIds();
     }
 
@@ -87,7 +88,7 @@ class RebuildIT {
         second.powerOff();
         second.rollBackDisk();
 
-        startAndSeeStopped("root, shards 1-3");
+        startAndSeeStopped(EVERYTHING);
         rebuildAndSeeNewIds();
     }
 
@@ -97,7 +98,7 @@ class RebuildIT {
             MoreFiles.deleteRecursively(node.disk().resolve("store"), RecursiveDeleteOption.ALLOW_INSECURE);
         }
 
-        startAndSeeStopped("store");
+        startAndSeeStopped(List.of("store"));
         assertThat(events.head().snapshotId()).isEqualTo(ALL_COMMITS);
         assertThat(run("rebuild --confirm").lines().getFirst())
                 .startsWith("store: from the copy on")
@@ -106,11 +107,11 @@ class RebuildIT {
 
         Run check = run("check");
         assertThat(check.exitCode()).isOne();
-        assertThat(check.out().lines().filter(line -> line.contains("missing"))).hasSize(ALL_COMMITS - KEPT_COMMITS);
+        assertThat(check.out().lines().filter(line -> line.contains("MISSING"))).hasSize(ALL_COMMITS - KEPT_COMMITS);
         assertThat(events.append(Events.rows(0))).isGreaterThan(ALL_COMMITS);
     }
 
-    private void startAndSeeStopped(String parts) throws Exception {
+    private void startAndSeeStopped(List<String> parts) throws Exception {
         for (TestNode node : cluster.nodes()) {
             node.start();
         }
@@ -125,9 +126,14 @@ class RebuildIT {
             }
             Run status = run("status");
             assertThat(status.exitCode()).isOne();
-            assertThat(status.out()).contains(parts, "tallyhouse rebuild");
+            assertThat(status.out())
+                    .contains("is stopped", "tallyhouse rebuild")
+                    .doesNotContain("shard 2");
+            assertThat(cluster.admin().planRebuild())
+                    .extracting(PartRebuild::part)
+                    .isEqualTo(parts);
         });
-        assertThat(run("check").err()).contains(parts, "is stopped");
+        assertThat(run("check").err()).contains("store is stopped", "tallyhouse rebuild");
 
         Run unconfirmed = run("rebuild");
         assertThat(unconfirmed.exitCode()).isOne();
