@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.tests.harness.Load;
+import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.nio.file.Files;
@@ -34,17 +35,22 @@ class OperatorIT {
             assertThat(run("status").out()).containsPattern("root +- .* down").contains("3 of 3 shards healthy");
             assertThat(run("shards 4 --timeout 4").exitCode()).isEqualTo(4);
 
-            cluster.node("node1").kill();
-            load.awaitCommits(5);
+            // node2 is held meanwhile, or it and node3 might record that node1 is out, and then need nobody's word.
             TestNode rebooted = cluster.node("node3");
+            cluster.node("node2").pause();
+            cluster.node("node1").kill();
             rebooted.powerOff();
+            cluster.node("node2").resume();
             rebooted.start();
             rebooted.awaitListening();
             await().atMost(TestCluster.PATIENCE)
                     .untilAsserted(() -> assertThat(run("status").out())
                             .containsPattern("node1 .* silent for")
                             .containsPattern("node3 .* store catching up")
-                            .contains("0 of 3 shards healthy"));
+                            .contains("0 of 3 shards healthy", "run `tallyhouse nodes vouch` for node3"));
+            assertThat(RawHttp.send("GET", cluster.node("node2").url().resolve("/health"), "", "")
+                            .body())
+                    .contains("is stopped", "nodes vouch");
             run("nodes vouch node3").lines();
             load.awaitCommits(10);
             load.stopAndVerify();
