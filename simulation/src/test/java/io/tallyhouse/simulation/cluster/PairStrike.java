@@ -14,12 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Strikes two of shard 1's three machines at once, perhaps while the third lags. The shard must then serve every
+ * Strikes two of shard 1's three machines, at once or one long after the other, perhaps while the third lags. The shard must then serve every
  * acknowledged command, or else say that it is stopped and let an operator rebuild it.
  */
 public final class PairStrike {
     private static final TableId TABLE = new TableId(1, 1, 1);
     private static final Duration VERDICT = Duration.ofSeconds(15);
+
+    private static final Duration LONG_GONE = Duration.ofSeconds(12);
 
     private enum Fate {
         INTACT,
@@ -70,7 +72,11 @@ public final class PairStrike {
         // Beside a node that missed the writes, these two would leave no evidence anywhere.
         boolean leavesNoEvidence = fates.stream().allMatch(Fate.OLD_AND_REBOOTED::equals);
         boolean lags = !leavesNoEvidence && chance.oneIn(2);
-        if (leavesNoEvidence) {
+        boolean firstIsLongGone = !lags && chance.oneIn(3);
+        if (firstIsLongGone) {
+            struck.getFirst().losePower();
+            world.sleep(LONG_GONE.toNanos());
+        } else if (leavesNoEvidence) {
             stopWriting();
             cluster.awaitHealthy();
             third.kill();
@@ -88,7 +94,7 @@ public final class PairStrike {
         if (serves()) {
             world.count("pairs that served");
         } else {
-            world.require(!mustServe(lags), () -> fates + " stopped the shard");
+            world.require(firstIsLongGone ? fates.getLast() == Fate.DEAD : !mustServe(lags), () -> fates + " stopped the shard");
             world.require(!cluster.stoppages(1).isEmpty(), () -> fates + " stopped the shard in silence");
             rebuild();
         }
