@@ -23,9 +23,12 @@ public final class PortRange implements AutoCloseable {
         this.reservation = reservation;
     }
 
-    /** The search starts at random, to keep clear of ports that a cluster has only just left. */
+    /**
+     * The search starts at random, to keep clear of ports that a cluster has only just left. It starts low, because
+     * some machines give ports from 16384 on to outgoing connections.
+     */
     public static PortRange reserveAny() throws IOException {
-        return reserve(SIZE * ThreadLocalRandom.current().nextInt(200, 300));
+        return reserve(SIZE * ThreadLocalRandom.current().nextInt(100, 160));
     }
 
     /** The first free range at or after {@code from}, which is a multiple of 100. */
