@@ -96,6 +96,13 @@ column changed them too. No filter notices, but an equality delete does.
 | Fail on a negative zero, and write again without dictionaries | Not built. The error would end the statement's transaction. |
 | **Count negative zeros with a sequence, and write again if there were any** | Other writes pay one comparison for each float. Such a write runs its query twice. |
 
+## Against the real 0.1.0
+
+We wrote ten tables with release 0.1.0 and opened them with this code. Of nine SQL filters, seven had found nothing, and all now find their
+rows. PyIceberg read the widened column at once. It found the misfiled day and integer after the changelog's `UPDATE`, and the decimal after
+the widening. Until then it shows a bare 400, since it asks with HEAD, which has no body. This was one run by hand; `PruningIT` commits files
+with the same partitions.
+
 ## Left open
 
 `T/statistics` joins UUID bounds and null counts as they were given.

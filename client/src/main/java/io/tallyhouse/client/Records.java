@@ -3,6 +3,8 @@ package io.tallyhouse.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.data.parquet.Struct;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Bounds;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -92,6 +94,13 @@ final class Records {
             case STRING -> new String(ByteBuffers.toByteArray((ByteBuffer) value), UTF_8);
             case STRUCT -> fromRow(type.asStructType(), (StructLike) value);
             case LIST, MAP -> convertEach(type, value, Records::generic);
+            case TIME -> {
+                if (!Bounds.isTimeOfDay((Long) value)) {
+                    throw Failure.UNSUPPORTED.because(
+                            "a file holds a time that is not before 24:00:00; read or change it with SQL");
+                }
+                yield GenericDataUtil.internalToGeneric(type, value);
+            }
             default -> GenericDataUtil.internalToGeneric(type, value);
         };
     }

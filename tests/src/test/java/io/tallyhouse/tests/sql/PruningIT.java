@@ -1,6 +1,7 @@
 package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.model.Failure.INVALID;
+import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.apache.iceberg.expressions.Expressions.equal;
 import static org.apache.iceberg.expressions.Expressions.greaterThan;
 import static org.apache.iceberg.expressions.Expressions.greaterThanOrEqual;
@@ -168,6 +169,9 @@ class PruningIT extends SqlTest {
             assertThat(column.upperBound()).isNull();
         });
         assertRows("SELECT v::VARCHAR FROM t WHERE v > '23:00:00'", "24:00:00");
+        try (Pin pin = table("t").pin()) {
+            assertFails(UNSUPPORTED, "change it with SQL", () -> pin.rows().forEach(_ -> {}));
+        }
     }
 
     @Test
