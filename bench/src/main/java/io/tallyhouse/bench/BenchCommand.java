@@ -20,7 +20,8 @@ import picocli.CommandLine.Spec;
             IngestBench.class,
             QueryBench.class,
             LoadBench.class,
-            IcebergBench.class
+            IcebergBench.class,
+            MergeCommand.class
         },
         footerHeading = "%nExample:%n",
         footer = "  tallyhouse bench commit --json commit.json")

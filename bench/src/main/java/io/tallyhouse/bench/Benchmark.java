@@ -1,5 +1,6 @@
 package io.tallyhouse.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -76,10 +78,26 @@ abstract class Benchmark implements Callable<Integer> {
         return List.of();
     }
 
+    /** Of a benchmark whose load several generators can share. It must then be able to {@link #merge}. */
+    Optional<PartOptions> parts() {
+        return Optional.empty();
+    }
+
+    /** Takes each part's JSON report, of one run. */
+    Report merge(List<JsonNode> reports) {
+        throw new IllegalArgumentException("reports of 'bench " + spec.name() + "' cannot be merged");
+    }
+
+    static void write(ObjectNode heading, Report report, Path file) throws IOException {
+        heading.put("passed", report.passed()).setAll(Json.MAPPER.<ObjectNode>valueToTree(report));
+        Files.writeString(file, heading.toPrettyString() + "\n");
+    }
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
         Workload workload = workload();
-        if (given.isGiven() && !settings.isEmpty()) {
+        parts().ifPresent(parts -> parts.check(given.isNamed()));
+        if (given.isNamed() && !settings.isEmpty()) {
             throw new ParameterException(spec.commandLine(), "--set is only for a benchmark's own cluster");
         }
         if (jsonFile != null
@@ -99,14 +117,12 @@ abstract class Benchmark implements Callable<Integer> {
             Report report = run(target, workload);
             report.print(spec.commandLine().getOut());
             if (jsonFile != null) {
-                ObjectNode json = Json.MAPPER
-                        .createObjectNode()
-                        .put("benchmark", spec.name())
-                        .put("passed", report.passed());
-                json.putPOJO("setup", setup(target))
-                        .putPOJO("workload", workload)
-                        .setAll(Json.MAPPER.<ObjectNode>valueToTree(report));
-                Files.writeString(jsonFile, json.toPrettyString() + "\n");
+                ObjectNode heading = Json.MAPPER.createObjectNode().put("benchmark", spec.name());
+                heading.set("setup", setup(target));
+                heading.set("workload", Json.MAPPER.valueToTree(workload));
+                parts().ifPresent(parts ->
+                        heading.put("start-at", parts.startSecond).set("part", Json.MAPPER.valueToTree(parts.part())));
+                write(heading, report, jsonFile);
             }
             return report.passed() ? 0 : 1;
         }
@@ -114,7 +130,8 @@ abstract class Benchmark implements Callable<Integer> {
 
     private Target open() throws IOException, InterruptedException {
         PrintWriter progress = spec.commandLine().getErr();
-        if (given.isGiven()) {
+        if (given.isNamed()) {
+            progress.printf("Using the cluster at %s%n", given.urls());
             return Target.given(given.urls(), given.trust(), given.adminToken(), progress);
         }
         defaultSettings().forEach(settings::putIfAbsent);
@@ -132,9 +149,9 @@ abstract class Benchmark implements Callable<Integer> {
                                 .getTotalMemorySize())
                 .put("java", Runtime.version().toString())
                 .put("nodes", target.urls().size())
-                .put("own-cluster", !given.isGiven());
+                .put("own-cluster", !given.isNamed());
         // On tmpfs a sync costs nothing, which a reader of the figures must know.
-        return given.isGiven()
+        return given.isNamed()
                 ? setup
                 : setup.put("file-system", Files.getFileStore(scratch).type())
                         .set("settings", Json.MAPPER.valueToTree(settings));

@@ -59,7 +59,7 @@ final class FaultsBench extends Benchmark {
     @Override
     Workload workload() {
         Preconditions.checkArgument(
-                !given.isGiven() && nodes >= 3, "it strikes its own cluster, of three nodes or more");
+                !given.isNamed() && nodes >= 3, "it strikes its own cluster, of three nodes or more");
         Preconditions.checkArgument(syncMs > 0 && window().toSeconds() >= 3, "give a positive delay, and 3 s or more");
         int rate = load.rateOr(Workload.peakRateFor(CORES));
         return load.oneFileEach(

@@ -88,7 +88,7 @@ final class ScaleBench extends Benchmark {
 
     @Override
     Workload workload() {
-        Preconditions.checkArgument(!given.isGiven(), "this benchmark runs only on a cluster of its own");
+        Preconditions.checkArgument(!given.isNamed(), "this benchmark runs only on a cluster of its own");
         Preconditions.checkArgument(
                 steps > 0 && rehearsals >= 0, "steps must be positive, and rehearsals cannot be negative");
         var _ = Size.times(factor);

@@ -81,6 +81,7 @@ final class Node implements AutoCloseable {
     Node(NodeConfig config) {
         this.config = config;
         this.settings = config.settings();
+        KernelMetrics.register(metrics, config.self().url().getHost());
     }
 
     /** @param vouched an operator has promised that the data directory is no old copy */

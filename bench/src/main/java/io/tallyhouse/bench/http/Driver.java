@@ -1,6 +1,7 @@
 package io.tallyhouse.bench.http;
 
 import com.google.common.collect.Streams;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelOption;
@@ -12,6 +13,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.model.Scheduling;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -38,17 +40,30 @@ public final class Driver implements AutoCloseable {
     private static final int CONNECTIONS_PER_NODE = 512;
 
     private final int threads;
+    private final int connectionsPerNode;
     private final EventLoopGroup group;
     private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
     private final SSLContext trust;
     private final Duration longestQueueing;
 
-    public Driver(SSLContext trust) {
-        this(trust, Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4), Scheduling.PROMPT, PATIENCE);
+    /** For timed requests to both ports of that many nodes. */
+    public Driver(SSLContext trust, int nodes) {
+        this(
+                trust,
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4),
+                Scheduling.PROMPT,
+                PATIENCE,
+                affordableConnections(2 * nodes));
     }
 
     /** @param longestQueueing a request that has had no connection for this long is not sent */
     public Driver(SSLContext trust, int threads, Scheduling scheduling, Duration longestQueueing) {
+        this(trust, threads, scheduling, longestQueueing, CONNECTIONS_PER_NODE);
+    }
+
+    private Driver(
+            SSLContext trust, int threads, Scheduling scheduling, Duration longestQueueing, int connectionsPerNode) {
+        this.connectionsPerNode = connectionsPerNode;
         this.trust = trust;
         this.threads = threads;
         this.longestQueueing = longestQueueing;
@@ -63,19 +78,30 @@ public final class Driver implements AutoCloseable {
                 .send(request);
     }
 
+    public static InetSocketAddress addressOf(URI node) {
+        int usualPort = node.getScheme().equals("https") ? 443 : 80;
+        return new InetSocketAddress(node.getHost(), node.getPort() < 0 ? usualPort : node.getPort());
+    }
+
+    /** Overload opens every connection that is allowed, and a process with no descriptor left cannot even report. */
+    private static int affordableConnections(int ports) {
+        UnixOperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+        long free = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
+        return Math.clamp(free / 2 / ports, 1, CONNECTIONS_PER_NODE);
+    }
+
     private List<Lane> openLanes(URI node) {
         boolean secure = node.getScheme().equals("https");
-        int usualPort = secure ? 443 : 80;
         Bootstrap dialler = new Bootstrap()
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
-                .remoteAddress(new InetSocketAddress(node.getHost(), node.getPort() < 0 ? usualPort : node.getPort()));
+                .remoteAddress(addressOf(node));
         return Streams.stream(group)
                 .map(thread -> new Lane(
                         (EventLoop) thread,
                         dialler,
                         () -> secure ? Optional.of(encryption(node)) : Optional.empty(),
-                        CONNECTIONS_PER_NODE / threads,
+                        Math.max(1, connectionsPerNode / threads),
                         longestQueueing))
                 .toList();
     }

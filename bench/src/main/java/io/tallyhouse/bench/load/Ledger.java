@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.LongAdder;
 /** What became of each commit of a plan. One thread at a time writes a commit's slots. */
 public final class Ledger {
     private static final long UNKNOWN = -1;
+    private static final long FORGOTTEN = -2;
+    private static final int KEY_TOO_OLD = 410;
     private static final String SNAPSHOT_FIELD = "snapshot-id";
 
     private final long[] snapshotIds;
@@ -17,7 +19,11 @@ public final class Ledger {
     private final Map<String, Trouble> troubles = new ConcurrentHashMap<>();
 
     /** One kind of miss. */
-    public record Trouble(long count, String example) {}
+    public record Trouble(long count, String example) {
+        Trouble plus(Trouble other) {
+            return new Trouble(count + other.count, example);
+        }
+    }
 
     public Ledger(int commits) {
         snapshotIds = new long[commits];
@@ -41,23 +47,27 @@ public final class Ledger {
         return snapshotIds[commit] == UNKNOWN;
     }
 
+    /** Its outcome was unknown, and its request key had expired when it was resent. */
+    boolean isForgotten(int commit) {
+        return snapshotIds[commit] == FORGOTTEN;
+    }
+
     public Map<String, Trouble> troubles() {
         return new TreeMap<>(troubles);
     }
 
-    /** A refusal of a resend leaves the commit unknown. */
+    /** A refusal of a resend does not tell what became of the commit. */
     void record(int commit, Reply reply) {
         if (reply.isSuccess()) {
             acknowledge(commit, Json.read(reply.body()).required(SNAPSHOT_FIELD).asLong());
         } else if (reply.isUnknown()) {
             snapshotIds[commit] = UNKNOWN;
+        } else if (reply.status() == KEY_TOO_OLD && isUnknown(commit)) {
+            snapshotIds[commit] = FORGOTTEN;
         }
     }
 
     void countMiss(String step, Reply reply) {
-        troubles.merge(
-                step + ": " + reply.kind(),
-                new Trouble(1, reply.text()),
-                (known, _) -> new Trouble(known.count() + 1, known.example()));
+        troubles.merge(step + ": " + reply.kind(), new Trouble(1, reply.text()), Trouble::plus);
     }
 }

@@ -2,10 +2,15 @@ package io.tallyhouse.bench.load;
 
 import io.tallyhouse.bench.data.EventFile;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Every commit of a run, fixed before it starts, so that nothing the server does can change when one is due. */
 public final class Plan {
@@ -15,6 +20,8 @@ public final class Plan {
     /** Its files have the serials from {@code firstFile}. */
     public record Entry(long dueNanos, int table, int firstFile, int files) {}
 
+    private record CatchUp(double nanos, int table) {}
+
     private final Workload workload;
     private final List<Entry> commits = new ArrayList<>();
     private final int firstFile;
@@ -22,21 +29,57 @@ public final class Plan {
     private int files;
 
     public Plan(Workload workload) {
-        this(workload, 0, 0);
+        this(workload, Part.WHOLE, 0);
     }
 
-    private Plan(Workload workload, int firstFile, int firstDay) {
-        this.workload = workload;
+    /**
+     * One generator's commits, which with the other parts' make up exactly the whole load.
+     *
+     * @param staggerSeconds if not 0, the warm-up climbs by starting tables over that long, as {@link Stagger} says
+     */
+    public Plan(Workload whole, Part part, int staggerSeconds) {
+        this(whole, part, staggerSeconds, 0, 0);
+    }
+
+    private Plan(Workload whole, Part part, int staggerSeconds, int firstFile, int firstDay) {
+        this.workload = whole.shareOf(part);
         this.firstFile = firstFile;
         this.firstDay = firstDay;
-        SplittableRandom random = new SplittableRandom(workload.seed());
-        Zipf tables = new Zipf(workload.tables(), workload.skew());
-        long tickNanos = Math.max(1, TimeUnit.MILLISECONDS.toNanos(workload.tickMs()));
-        for (double nanos = 0; nanos < workload.endNanos(); nanos += 1e9 * random.nextExponential() / rateAt(nanos)) {
-            int count = random.nextDouble() < workload.largeShare()
-                    ? Workload.LARGE_COMMIT_FILES
-                    : workload.filesPerCommit();
-            commits.add(new Entry((long) nanos / tickNanos * tickNanos, tables.draw(random), firstFile + files, count));
+        Zipf tables = new Zipf(whole.tables(), whole.skew());
+        double[] startNanos = new double[whole.tables()];
+        Queue<CatchUp> catchUps =
+                staggerSeconds == 0 ? new ArrayDeque<>() : stagger(whole, tables, staggerSeconds, startNanos);
+        SplittableRandom random = new SplittableRandom(whole.seed());
+        for (double nanos = 0; nanos < whole.endNanos(); ) {
+            while (!catchUps.isEmpty() && catchUps.element().nanos() <= nanos) {
+                CatchUp owed = catchUps.remove();
+                add(part, owed.nanos(), owed.table(), whole.filesPerCommit());
+            }
+            int count = random.nextDouble() < whole.largeShare() ? Workload.LARGE_COMMIT_FILES : whole.filesPerCommit();
+            int table = tables.draw(random);
+            if (nanos >= startNanos[table]) {
+                add(part, nanos, table, count);
+            }
+            nanos += 1e9 * random.nextExponential() / (staggerSeconds == 0 ? rateAt(whole, nanos) : whole.rate());
+        }
+    }
+
+    /** Fills in when each table starts, and returns the commits to be made up. */
+    private static Queue<CatchUp> stagger(Workload whole, Zipf tables, int seconds, double[] startNanos) {
+        SplittableRandom random = new SplittableRandom(whole.seed()).split();
+        Queue<CatchUp> catchUps = new PriorityQueue<>(Comparator.comparingDouble(CatchUp::nanos));
+        IntStream.range(0, whole.tables()).forEach(table -> {
+            Stagger stagger = new Stagger(seconds, whole.rate() * tables.share(table), whole.filesPerCommit(), random);
+            startNanos[table] = stagger.startNanos();
+            stagger.catchUpNanos(random).forEach(nanos -> catchUps.add(new CatchUp(nanos, table)));
+        });
+        return catchUps;
+    }
+
+    private void add(Part part, double nanos, int table, int count) {
+        if (part.has(table)) {
+            long tickNanos = Math.max(1, TimeUnit.MILLISECONDS.toNanos(workload.tickMs()));
+            commits.add(new Entry((long) nanos / tickNanos * tickNanos, part.local(table), firstFile + files, count));
             files += count;
         }
     }
@@ -48,7 +91,7 @@ public final class Plan {
 
     public Plan next(Workload later) {
         int days = Math.ceilDiv(workload.warmUpSeconds() + workload.seconds(), workload.daySeconds());
-        return new Plan(later, Math.addExact(firstFile, files), firstDay + days);
+        return new Plan(later, Part.WHOLE, 0, Math.addExact(firstFile, files), firstDay + days);
     }
 
     public int firstFile() {
@@ -91,7 +134,7 @@ public final class Plan {
     }
 
     /** The warm-up climbs for its first two thirds, so that cold code builds no backlog for the timed part to meet. */
-    private double rateAt(double nanos) {
+    private static double rateAt(Workload workload, double nanos) {
         double climbNanos = workload.warmUpNanos() * 2.0 / 3;
         return workload.rate() * (nanos >= climbNanos ? 1 : Math.max(FIRST_RATE_SHARE, nanos / climbNanos));
     }

@@ -11,10 +11,13 @@ import java.util.concurrent.locks.LockSupport;
 public record RunClock(Instant start, long startNanos) {
     public static RunClock startingSoon(Workload workload) {
         long tickMs = Math.max(1, workload.tickMs());
-        Instant now = Instant.now();
-        Instant start = Instant.ofEpochMilli((now.toEpochMilli() + 100) / tickMs * tickMs + tickMs);
+        return startingAt(Instant.ofEpochMilli((System.currentTimeMillis() + 100) / tickMs * tickMs + tickMs));
+    }
+
+    public static RunClock startingAt(Instant start) {
         return new RunClock(
-                start, System.nanoTime() + Duration.between(now, start).toNanos());
+                start,
+                System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
     }
 
     public long elapsedNanos() {

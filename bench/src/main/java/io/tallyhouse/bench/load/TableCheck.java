@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.data.Record;
@@ -24,6 +25,18 @@ import org.apache.iceberg.io.InputFile;
 /** Compares one table with the answers that its commits got. */
 record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, long keptFromMicros) {
     List<String> problems() {
+        List<String> problems;
+        try {
+            problems = compare();
+        } catch (RuntimeException unread) {
+            problems = List.of("it could not be read: " + unread);
+        }
+        return problems.stream()
+                .map(problem -> table.name() + " (" + table.uuid() + "): " + problem)
+                .toList();
+    }
+
+    private List<String> compare() {
         List<String> problems = new ArrayList<>();
         if (commits.stream().anyMatch(ledger::isUnknown)) {
             problems.add("a commit's outcome is still unknown after resending it");
@@ -42,12 +55,16 @@ record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, 
         if (snapshotIds.length > 0 && listing.snapshotId() < snapshotIds[snapshotIds.length - 1]) {
             problems.add("the head is older than an acknowledged snapshot");
         }
-        long[] expected = acknowledged.stream()
+        long[] found = foundIds(listing.dataFiles()).sorted().toArray();
+        // A commit that nobody can ask about any more must be there whole, or not at all.
+        Stream<Integer> landedUnheard = commits.stream()
+                .filter(ledger::isForgotten)
+                .filter(commit -> keptIds(plan.commit(commit)).anyMatch(id -> Arrays.binarySearch(found, id) >= 0));
+        long[] expected = Stream.concat(acknowledged.stream(), landedUnheard)
                 .map(plan::commit)
                 .flatMapToLong(this::keptIds)
                 .sorted()
                 .toArray();
-        long[] found = foundIds(listing.dataFiles()).sorted().toArray();
         int at = Arrays.mismatch(expected, found);
         if (at >= 0) {
             boolean missing = at == found.length || (at < expected.length && expected[at] < found[at]);
@@ -56,9 +73,7 @@ record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, 
                             ? "the acknowledged row " + expected[at] + " is missing"
                             : "the row " + found[at] + " is there twice, or was never acknowledged");
         }
-        return problems.stream()
-                .map(problem -> table.name() + " (" + table.uuid() + "): " + problem)
-                .toList();
+        return problems;
     }
 
     private Expression kept() {

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.load;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.http.RawRequest;
 import io.tallyhouse.bench.http.Reply;
@@ -10,6 +11,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ public final class Target implements AutoCloseable {
     private final Tallyhouse house;
     private final SSLContext trust;
     private final Driver driver;
+    /** Apart, so that a scrape does not queue behind an overload. */
+    private final Driver scraper;
+
     private final String tenantPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicInteger tenantsNamed = new AtomicInteger();
     private final List<TenantCredentials> tenants = Collections.synchronizedList(new ArrayList<>());
@@ -46,6 +53,7 @@ public final class Target implements AutoCloseable {
             @Nullable ScratchCluster own) {
         this.trust = trust;
         this.driver = driver;
+        this.scraper = new Driver(trust, 1, Scheduling.PATIENT, Driver.PATIENCE);
         this.urls = urls;
         this.adminToken = adminToken;
         this.progress = progress;
@@ -56,7 +64,7 @@ public final class Target implements AutoCloseable {
     }
 
     public static Target given(List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress) {
-        return new Target(urls, trust, new Driver(trust), adminToken, progress, null);
+        return new Target(urls, trust, new Driver(trust, urls.size()), adminToken, progress, null);
     }
 
     /** The same cluster, for timed requests through another driver, which it closes. */
@@ -68,7 +76,12 @@ public final class Target implements AutoCloseable {
     public static Target own(ScratchCluster cluster, PrintWriter progress) throws IOException {
         SSLContext trust = cluster.nodes().trust();
         return new Target(
-                cluster.urls(), trust, new Driver(trust), cluster.nodes().adminToken(), progress, cluster);
+                cluster.urls(),
+                trust,
+                new Driver(trust, cluster.urls().size()),
+                cluster.nodes().adminToken(),
+                progress,
+                cluster);
     }
 
     public List<URI> urls() {
@@ -113,25 +126,27 @@ public final class Target implements AutoCloseable {
 
     /** The metrics of the nodes that answer. */
     public Metrics metrics() {
-        return new Metrics(urls.stream()
-                .map(node -> driver.send(
+        return Metrics.of(metricsByNode(), urls);
+    }
+
+    public Map<URI, Metrics> metricsByNode() {
+        Map<URI, CompletableFuture<Reply>> asked = Maps.toMap(
+                urls,
+                node -> scraper.send(
                         node,
                         () -> new RawRequest("GET", "/metrics")
                                 .to(node, adminToken)
-                                .body(new byte[0])))
-                .toList()
-                .stream()
-                .map(Futures::await)
-                .filter(Reply::isSuccess)
-                .map(Reply::text)
-                .toList());
+                                .body(new byte[0])));
+        Map<URI, Reply> answered = Maps.filterValues(Maps.transformValues(asked, Futures::await), Reply::isSuccess);
+        return Map.copyOf(Maps.transformValues(answered, reply -> new Metrics(List.of(reply.text()))));
     }
 
     @Override
     public void close() throws IOException {
         try (own;
                 house;
-                driver) {
+                driver;
+                scraper) {
             if (own == null && !tenants.isEmpty()) {
                 Parallel.forEach(
                         "Deleting tenants",

@@ -1,7 +1,9 @@
 package io.tallyhouse.bench.load;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tallyhouse.model.Futures;
-import java.time.Duration;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A workload from start to end: its tables and files, its timed commits and their cost, and the check. */
 public record TimedRun(
         Target target, Fleet fleet, Plan plan, Writers writers, Writers.Style style, double preparingSeconds) {
-    private record Spent(double serverNanos, double generatorNanos, long acknowledged) {}
+    private record Spent(long acknowledged, long generatorNanos, Map<URI, Metrics> nodes) {}
 
     public static TimedRun prepare(
             Target target, Workload workload, Map<String, String> tableProperties, Writers.Style style) {
@@ -34,25 +36,29 @@ public record TimedRun(
                         workload.warmUpSeconds(),
                         workload.rate(),
                         workload.seconds());
-        CompletableFuture<Spent> atStart = spentAt(clock, workload.warmUpNanos());
+        // The first scrape is slow, and should not fall in the timed part.
+        var _ = CompletableFuture.runAsync(target::metrics, Thread::startVirtualThread);
+        CompletableFuture<Spent> atStart = CompletableFuture.supplyAsync(this::spent, clock.at(workload.warmUpNanos()));
+        CompletableFuture<Spent> atEnd = CompletableFuture.supplyAsync(this::spent, clock.at(workload.endNanos()));
         writers.run(clock);
         Spent before = Futures.await(atStart);
-        Spent after = spent();
+        Spent after = Futures.await(atEnd);
         Latency commit = writers.commitTimes().timed();
-        double acknowledged = Math.max(1, after.acknowledged() - before.acknowledged());
         // A cluster that falls behind answers everything in the end, so the rate counts until its last answer.
         long lastAnswerNanos =
-                Math.max(workload.endNanos(), writers.commitTimes().lastSuccessNanos());
+                Math.max(workload.endNanos(), writers.writeTimes().lastSuccessNanos());
         return new WriterReport(
                 commit,
-                writers.commitTimes().worstWindows(),
+                writers.writeTimes().timed(),
                 Math.round((commit.count() - commit.misses()) * 1e9 / (lastAnswerNanos - workload.warmUpNanos())),
-                Math.round((after.serverNanos() - before.serverNanos()) / 1e3 / acknowledged),
-                Math.round((after.generatorNanos() - before.generatorNanos()) / 1e3 / acknowledged),
+                after.acknowledged() - before.acknowledged(),
+                Usage.between(before.nodes(), after.nodes(), target.urls().size()),
+                (after.generatorNanos() - before.generatorNanos()) / 1000,
                 writers.lateness().timed(),
                 writers.commitTimes().between(0, workload.warmUpNanos()),
                 upload(),
-                writers.ledger().troubles());
+                writers.ledger().troubles(),
+                writers.commitTimes().windows());
     }
 
     public Verdict check(long keptFromMicros) {
@@ -68,18 +74,13 @@ public record TimedRun(
                 plan.files(),
                 Math.round(plan.files() / seconds),
                 times.timed(),
-                style.liveUploads() ? times.worstWindows() : List.of());
-    }
-
-    private CompletableFuture<Spent> spentAt(RunClock clock, long runNanos) {
-        // The first scrape is slow, and should not fall in the timed part.
-        var _ = CompletableFuture.runAsync(target::metrics, Thread::startVirtualThread);
-        return CompletableFuture.supplyAsync(this::spent, clock.at(runNanos));
+                style.liveUploads() ? times.windows() : List.of());
     }
 
     private Spent spent() {
-        long acknowledged = writers.ledger().acknowledged();
-        Duration own = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-        return new Spent(target.metrics().cpuNanos(), (double) own.toNanos(), acknowledged);
+        return new Spent(
+                writers.ledger().acknowledged(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
+                target.metricsByNode());
     }
 }

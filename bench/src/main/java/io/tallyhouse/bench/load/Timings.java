@@ -3,9 +3,12 @@ package io.tallyhouse.bench.load;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One time for each commit of a plan. They are kept singly, so a report can slice them by time, tenant or table. */
 public final class Timings {
@@ -13,7 +16,25 @@ public final class Timings {
     private static final int WORST_WINDOWS = 5;
 
     /** The commits that were due in one second of the run. */
-    public record Window(long second, Latency latency) {}
+    public record Window(long second, Latency latency) {
+        /** Those with the highest p99. */
+        static List<Window> worst(List<Window> windows) {
+            return windows.stream()
+                    .sorted(Comparator.comparingDouble(
+                            window -> -window.latency().p99Ms()))
+                    .limit(WORST_WINDOWS)
+                    .toList();
+        }
+
+        static List<Window> plus(List<Window> some, List<Window> others) {
+            return Stream.concat(some.stream(), others.stream())
+                    .collect(Collectors.toMap(Window::second, Window::latency, Latency::plus, TreeMap::new))
+                    .entrySet()
+                    .stream()
+                    .map(second -> new Window(second.getKey(), second.getValue()))
+                    .toList();
+        }
+    }
 
     private final Plan plan;
     private final long[] nanos;
@@ -48,8 +69,8 @@ public final class Timings {
         return between(plan.workload().warmUpNanos(), Long.MAX_VALUE);
     }
 
-    /** The seconds after the warm-up with the highest p99, counted from its end. */
-    public List<Window> worstWindows() {
+    /** Each second after the warm-up, counted from its end. */
+    public List<Window> windows() {
         List<Window> windows = new ArrayList<>();
         for (int from = 0, to = 0; from < nanos.length; from = to) {
             while (to < nanos.length && second(to) == second(from)) {
@@ -59,8 +80,7 @@ public final class Timings {
                 windows.add(new Window(second(from), summarise(IntStream.range(from, to))));
             }
         }
-        windows.sort(Comparator.comparingDouble(window -> -window.latency().p99Ms()));
-        return windows.subList(0, Math.min(WORST_WINDOWS, windows.size()));
+        return windows;
     }
 
     private long second(int commit) {

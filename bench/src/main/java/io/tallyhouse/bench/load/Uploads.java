@@ -13,6 +13,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,12 @@ final class Uploads {
     @Nullable
     String receipt(EventFile file) {
         return receipts[file.serial() - firstFile];
+    }
+
+    /** Receipts would be most of a long run's memory. A resend does without them. */
+    void forgetReceipts(Plan.Entry commit) {
+        int from = commit.firstFile() - firstFile;
+        Arrays.fill(receipts, from, from + commit.files(), null);
     }
 
     /** One attempt. It builds and signs on the calling thread, which should not be one of the driver's. */

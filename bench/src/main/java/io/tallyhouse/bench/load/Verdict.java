@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Whether the tables hold exactly what was acknowledged. It lists the first few problems. */
 public record Verdict(boolean passed, long acknowledged, long problemCount, List<String> problems) {
@@ -43,6 +44,16 @@ public record Verdict(boolean passed, long acknowledged, long problemCount, List
                 acknowledged,
                 problems.size(),
                 problems.stream().limit(LISTED_PROBLEMS).toList());
+    }
+
+    public Verdict plus(Verdict other) {
+        return new Verdict(
+                passed && other.passed,
+                acknowledged + other.acknowledged,
+                problemCount + other.problemCount,
+                Stream.concat(problems.stream(), other.problems.stream())
+                        .limit(LISTED_PROBLEMS)
+                        .toList());
     }
 
     @Override

@@ -30,7 +30,7 @@ public record Workload(
         long seed) {
     public static final int LARGE_COMMIT_FILES = 200;
 
-    /** Each takes about 200 bytes of the generator's memory. */
+    /** Each takes about 150 bytes of the generator's memory. */
     private static final long MAX_FILES = 50_000_000;
 
     public Workload {
@@ -52,6 +52,27 @@ public record Workload(
     /** What a machine can be expected to hold, with the cluster and the generator both on it. */
     public static int peakRateFor(int cores) {
         return Math.clamp(400L * (cores - 2), 100, 10_000);
+    }
+
+    /** The tenants, tables and rate that fall to one generator. */
+    public Workload shareOf(Part part) {
+        Preconditions.checkArgument(
+                Math.min(tenants, rate) >= part.of(), "each part needs a tenant and a commit a second");
+        return new Workload(
+                part.share(rate),
+                seconds,
+                warmUpSeconds,
+                part.share(tenants),
+                part.share(tables),
+                skew,
+                minColumns,
+                maxColumns,
+                filesPerCommit,
+                largeShare,
+                rowsPerFile,
+                tickMs,
+                daySeconds,
+                seed);
     }
 
     public int columnsOf(int table) {

@@ -39,6 +39,7 @@ public final class Writers {
     private final Ledger ledger;
     private final Timings commitTimes;
     private final Timings uploadTimes;
+    private final Timings writeTimes;
     private final Timings lateness;
     private final CountDownLatch unfinished;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
@@ -53,6 +54,7 @@ public final class Writers {
         this.ledger = new Ledger(plan.commits());
         this.commitTimes = new Timings(plan);
         this.uploadTimes = new Timings(plan);
+        this.writeTimes = new Timings(plan);
         this.lateness = new Timings(plan);
         this.unfinished = new CountDownLatch(plan.commits());
     }
@@ -115,6 +117,11 @@ public final class Writers {
         return uploadTimes;
     }
 
+    /** From when a write was due until its commit was answered, so with its upload if that is live. */
+    public Timings writeTimes() {
+        return writeTimes;
+    }
+
     /** How long after its due time the generator got round to each commit. It is part of the other times. */
     public Timings lateness() {
         return lateness;
@@ -123,7 +130,7 @@ public final class Writers {
     private void start(int index, long dueNanos, RunClock clock) {
         CompletableFuture<?> done = style.liveUploads()
                 ? CompletableFuture.runAsync(() -> uploadAndCommit(index, dueNanos, clock), Thread::startVirtualThread)
-                : commit(index, dueNanos, clock);
+                : commit(index, dueNanos, dueNanos, clock);
         var _ = done.whenComplete((_, bug) -> {
             if (bug != null) {
                 failure.compareAndSet(null, bug);
@@ -145,14 +152,17 @@ public final class Writers {
         if (failed.isPresent()) {
             ledger.countMiss("upload", failed.get());
             commitTimes.record(index, false, dueNanos);
+            writeTimes.record(index, false, dueNanos);
         } else {
-            Futures.await(commit(index, System.nanoTime(), clock));
+            Futures.await(commit(index, dueNanos, System.nanoTime(), clock));
         }
     }
 
-    private CompletableFuture<Void> commit(int index, long intendedNanos, RunClock clock) {
+    private CompletableFuture<Void> commit(int index, long dueNanos, long intendedNanos, RunClock clock) {
         return commits.send(index, keyTimeMs(index, clock)).thenAccept(reply -> {
             commitTimes.record(index, reply.isSuccess(), intendedNanos);
+            writeTimes.record(index, reply.isSuccess(), dueNanos);
+            uploads.forgetReceipts(plan.commit(index));
             ledger.record(index, reply);
             if (!reply.isSuccess()) {
                 ledger.countMiss("commit", reply);
@@ -180,7 +190,7 @@ public final class Writers {
         while (true) {
             Reply reply = Futures.await(commits.send(index, keyTimeMs));
             ledger.record(index, reply);
-            if (reply.isSuccess() || Instant.now().isAfter(deadline)) {
+            if (reply.isSuccess() || ledger.isForgotten(index) || Instant.now().isAfter(deadline)) {
                 return reply;
             }
             Uninterruptibles.sleepUninterruptibly(RESEND_PAUSE);

@@ -15,6 +15,10 @@ final class Zipf {
         Arrays.parallelPrefix(cumulative, Double::sum);
     }
 
+    double share(int rank) {
+        return (cumulative[rank] - (rank == 0 ? 0 : cumulative[rank - 1])) / cumulative[cumulative.length - 1];
+    }
+
     int draw(SplittableRandom random) {
         int found = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
         return found < 0 ? -found - 1 : found;

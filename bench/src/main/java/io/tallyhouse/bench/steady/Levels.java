@@ -23,9 +23,7 @@ public final class Levels {
     private static final Map<String, ToDoubleFunction<Metrics>> QUANTITIES = ImmutableSortedMap.of(
             "snapshots", Metrics::snapshots,
             "live-files", metrics -> metrics.sum("tallyhouse_catalog_live_files"),
-            "garbage-files",
-                    metrics -> metrics.sum("tallyhouse_catalog_removed_files")
-                            + metrics.sum("tallyhouse_catalog_doomed_objects"),
+            "garbage-files", Metrics::garbageFiles,
             "catalog-bytes", metrics -> metrics.sum("replication_rows_bytes"),
             "store-bytes", metrics -> metrics.sum("store_object_bytes") + metrics.sum("store_pack_garbage_bytes"),
             "heap-bytes", metrics -> metrics.sum("jvm_gc_live_data_size_bytes"));

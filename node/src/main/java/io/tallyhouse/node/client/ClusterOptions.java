@@ -56,6 +56,11 @@ public final class ClusterOptions {
         return directory != null || !urls.isEmpty();
     }
 
+    /** Whether the arguments or the environment do. */
+    public boolean isNamed() {
+        return isGiven() || variable("DIR").isPresent() || variable("URL").isPresent();
+    }
+
     public List<URI> urls() throws IOException {
         if (!urls.isEmpty()) {
             return urls;

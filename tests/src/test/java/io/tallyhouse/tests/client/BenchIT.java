@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.bench.http.Driver;
+import io.tallyhouse.bench.load.Parallel;
+import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.TimedRun;
@@ -25,6 +27,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -73,9 +76,58 @@ class BenchIT {
         assertThat(report.at("/commit/count").asLong()).isBetween(110L, 190L);
         assertThat(report.at("/commit/p99-ms").asDouble()).isPositive();
         assertThat(report.at("/upload/latency/p50-ms").asDouble()).isPositive();
+        assertThat(report.at("/upload/live").asBoolean()).isTrue();
+        assertThat(report.at("/write/p50-ms").asDouble())
+                .isGreaterThan(report.at("/commit/p50-ms").asDouble())
+                .isGreaterThan(report.at("/upload/latency/p50-ms").asDouble());
+        assertThat(report.at("/usage/nodes").asInt()).isEqualTo(3);
+        assertThat(report.at("/usage/packets").asLong()).isGreaterThan(300);
+        assertThat(report.at("/usage/log-syncs").asLong()).isPositive();
+        assertThat(report.at("/floor/round-trip/p50-ms").asDouble()).isStrictlyBetween(0.0, 30_000.0);
+        assertThat(report.at("/floor/sync/count").asLong()).isPositive();
         assertThat(report.at("/server-cpu-micros-per-commit").asLong()).isPositive();
         assertThat(report.at("/check/acknowledged").asLong()).isGreaterThan(110);
         assertThat(report.at("/check/passed").asBoolean()).isTrue();
+    }
+
+    @Test
+    void generatorsShareALoadAndTheirReportsMerge(@TempDir Path directory) throws Exception {
+        String load = "bench commit --rate 40 --seconds 2 --warm-up 1 --tables 4 --tenants 2 --start-at "
+                + Instant.now().plusSeconds(10).getEpochSecond();
+        List<Path> files = List.of(directory.resolve("1.json"), directory.resolve("2.json"));
+        Path merged = directory.resolve("whole.json");
+        Parallel.forEach(
+                "Parts",
+                2,
+                2,
+                QUIET,
+                index -> Run.of(
+                                load,
+                                "--part",
+                                (index + 1) + "/2",
+                                "--dir",
+                                CLUSTER.directory(),
+                                "--json",
+                                files.get(index))
+                        .lines());
+
+        Run.of("bench merge", files.getLast(), files.getFirst(), "--json", merged)
+                .lines();
+
+        JsonNode first = Json.read(Files.readAllBytes(files.getFirst()));
+        JsonNode whole = Json.read(Files.readAllBytes(merged));
+        Plan plan = new Plan(Json.as(Workload.class, whole.path("workload")));
+        assertThat(whole.at("/commit/count").asInt()
+                        + whole.at("/warm-up/count").asInt())
+                .isEqualTo(plan.commits());
+        assertThat(whole.at("/check/acknowledged").asInt())
+                .isGreaterThan(first.at("/check/acknowledged").asInt());
+        assertThat(whole.path("usage")).isEqualTo(first.path("usage"));
+        assertThat(whole.path("server-cpu-micros-per-commit").asLong())
+                .isLessThan(first.path("server-cpu-micros-per-commit").asLong());
+        Run.of("bench merge", files.getFirst()).failsWith(1, "each part is needed once");
+        Run.of("bench merge", files.getFirst(), files.getFirst()).failsWith(1, "each part is needed once");
+        Run.of(load, "--dir", CLUSTER.directory()).failsWith(1, "--start-at passed");
     }
 
     @Test
