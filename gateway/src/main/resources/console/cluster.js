@@ -74,6 +74,9 @@ function nodeState(node) {
   if (!answers(node)) {
     return badge(`silent for ${duration(node["silent-seconds"] * 1000)}`, "bad");
   }
+  if (Object.keys(node.figures).length === 0) {
+    return badge("starting or stopping", "warn");
+  }
   const troubles = Object.entries(TROUBLES).filter(([figure]) => node.figures[figure] > 0);
   return [badge(node.state, node.state === "active" ? "good" : "warn"), troubles.map(([, text]) => badge(text, "bad"))];
 }

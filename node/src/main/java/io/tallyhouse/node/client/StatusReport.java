@@ -114,6 +114,9 @@ record StatusReport(ClusterStatus status) {
         List<String> troubles = new ArrayList<>();
         if (!node.reachable() || node.silentSeconds() > SILENT_AFTER_SECONDS) {
             troubles.add("silent for %d s".formatted(node.silentSeconds()));
+        } else if (node.figures().isEmpty()) {
+            // Its replicas run before its store does, so healthy shards do not show that it is back.
+            troubles.add("starting or stopping");
         }
         ImmutableMap.of(
                         "disk.flush.stuck", "flush stuck",

@@ -1,0 +1,36 @@
+package io.tallyhouse.node.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.client.ClusterStatus;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An operator takes the next node down when {@code status} says that all is well. */
+class StatusReportTest {
+    @Test
+    void healthyShardsAreNotWellWhileANodeHasYetToSayHowItsStoreIs() {
+        StatusReport starting = withFigures(Map.of());
+
+        assertThat(starting.isWell()).isFalse();
+        assertThat(starting.lines(false)).anyMatch(line -> line.endsWith("starting or stopping"));
+        assertThat(withFigures(Map.of("store.recovering", 0.0)).isWell()).isTrue();
+    }
+
+    @Test
+    void aStuckFlushIsATrouble() {
+        StatusReport stuck = withFigures(Map.of("disk.flush.stuck", 1.0));
+
+        assertThat(stuck.isWell()).isFalse();
+        assertThat(stuck.lines(false)).anyMatch(line -> line.endsWith("flush stuck"));
+    }
+
+    private static StatusReport withFigures(Map<String, Double> figures) {
+        URI url = URI.create("http://127.0.0.1:8100");
+        var node = new ClusterStatus.Node("a", url, url, null, "active", true, 0, List.of("store"), 1, 0, figures);
+        var root = new ClusterStatus.Shard(0, "a", List.of("a"), List.of(), List.of(), true, Map.of(), 0);
+        return new StatusReport(new ClusterStatus(true, 0, List.of(node), root, List.of(), List.of()));
+    }
+}
