@@ -31,6 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FaultsUnderLoadTest {
     private static final int CALLERS = 12;
     private static final int CALLS_PER_STEP = 150;
+    private static final int STORMS = 4;
+    private static final int STEPS_PER_STORM = 8;
 
     private enum Fault {
         CRASH,
@@ -64,7 +66,7 @@ class FaultsUnderLoadTest {
     void noFaultChangesAnAnswer(long seed, @TempDir Path root) throws Exception {
         Random random = new Random(seed);
         cluster = new TestCluster(root, seed % 2 == 0 ? 4 : 3);
-        check(random);
+        check(random, () -> strikeAll(random));
     }
 
     @ParameterizedTest
@@ -72,14 +74,32 @@ class FaultsUnderLoadTest {
     void norDoesOneWhileGroupsMove(long seed, @TempDir Path root) throws Exception {
         cluster = new TestCluster(root, seed % 2 == 0 ? 4 : 3, 1);
         moving = true;
-        check(new Random(seed));
+        Random random = new Random(seed);
+        check(random, () -> strikeAll(random));
     }
 
-    private void check(Random random) throws Exception {
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoFaultsThatOverlap(long seed, @TempDir Path root) throws Exception {
+        Random random = new Random(seed);
+        cluster = new TestCluster(root, seed % 4 == 2 ? 4 : 3);
+        cluster.settings.put(StoreSettings.ABSENCE.key(), "100");
+        OverlappingFaults faults = new OverlappingFaults(cluster, new Random(random.nextLong()));
+        check(random, () -> {
+            for (int storm = 0; storm < STORMS; storm++) {
+                faults.storm(STEPS_PER_STORM);
+                faults.calm();
+                awaitCalls();
+            }
+            return faults;
+        });
+    }
+
+    private void check(Random random, Callable<?> faults) throws Exception {
         cluster.settings.put(StoreSettings.REQUEST_TIMEOUT.key(), "300");
         try (TestCluster _ = cluster.startAll()) {
             workload = new Workload(cluster, history);
-            underLoad(random, () -> strikeAll(random));
+            underLoad(random, faults);
 
             cluster.awaitRepaired();
             if (moving) {

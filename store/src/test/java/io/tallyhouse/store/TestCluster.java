@@ -200,7 +200,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     void wipe(String node) throws IOException {
-        MoreFiles.deleteRecursively(directory(node));
+        if (Files.exists(directory(node))) {
+            MoreFiles.deleteRecursively(directory(node));
+        }
         Files.deleteIfExists(root.resolve(node + ".created"));
     }
 
