@@ -15,7 +15,9 @@ import java.util.List;
 
 /** A node's directory, locked against a second process and stamped with its format and its node's id. */
 final class DataDirectory implements AutoCloseable {
-    private static final String FORMAT = "tallyhouse data directory, format 1";
+    private static final String FORMAT = "tallyhouse data directory, format 2";
+    /** It reads as the present one, and is raised so that its own release stops at what this one then writes. */
+    private static final String FIRST_FORMAT = "tallyhouse data directory, format 1";
 
     private final Path path;
     private final FileChannel lock;
@@ -61,15 +63,19 @@ final class DataDirectory implements AutoCloseable {
 
     private void checkIdentity(String nodeId) throws IOException {
         Path file = path.resolve("identity");
+        byte[] identity = (FORMAT + "\n" + nodeId + "\n").getBytes(UTF_8);
         if (!Files.exists(file)) {
-            DurableFiles.replace(file, (FORMAT + "\n" + nodeId + "\n").getBytes(UTF_8));
+            DurableFiles.replace(file, identity);
         }
         List<String> lines = new String(Files.readAllBytes(file), UTF_8).lines().toList();
-        if (lines.size() != 2 || !lines.getFirst().equals(FORMAT)) {
+        if (lines.size() != 2 || !List.of(FORMAT, FIRST_FORMAT).contains(lines.getFirst())) {
             throw new IOException("%s is not in the format that this release reads (%s)".formatted(file, FORMAT));
         }
         if (!lines.getLast().equals(nodeId)) {
             throw new IOException("%s belongs to node %s, not %s".formatted(path, lines.getLast(), nodeId));
+        }
+        if (lines.getFirst().equals(FIRST_FORMAT)) {
+            DurableFiles.replace(file, identity);
         }
     }
 }

@@ -30,10 +30,17 @@ class DataDirectoryTest {
     }
 
     @Test
+    void theFirstFormatIsRaised() throws IOException {
+        Path identity = Files.writeString(path.resolve("identity"), "tallyhouse data directory, format 1\na\n");
+        DataDirectory.open(path, "a").close();
+        assertThat(identity).hasContent("tallyhouse data directory, format 2\na\n");
+    }
+
+    @Test
     void anUnknownFormatIsRefused() throws IOException {
         DataDirectory.open(path, "a").close();
         Path identity = path.resolve("identity");
-        Files.writeString(identity, Files.readString(identity).replace("format 1", "format 2"));
+        Files.writeString(identity, Files.readString(identity).replace("format 2", "format 3"));
         assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("not in the format");
     }
 }

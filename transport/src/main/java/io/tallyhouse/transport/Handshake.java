@@ -19,7 +19,7 @@ import java.security.SecureRandom;
  * first, so a stranger who connects gets nothing to guess the secret against.
  */
 final class Handshake {
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
     static final int MAX_MESSAGE_BYTES = 1024;
 
     private static final int NONCE_BYTES = 32;

@@ -36,7 +36,10 @@ class HandshakeTest {
 
     @Test
     void anUnknownVersionIsRefused() {
-        ByteString future = Challenge.newBuilder().setProtocolVersion(2).build().toByteString();
+        ByteString future = Challenge.newBuilder()
+                .setProtocolVersion(Handshake.PROTOCOL_VERSION + 1)
+                .build()
+                .toByteString();
         assertThatThrownBy(() -> dialler.greet(future, "b", Service.RAFT)).hasMessageContaining("version");
     }
 }
