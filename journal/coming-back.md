@@ -127,6 +127,13 @@ An operator's rebuild is the same step without the proof, plus a generation that
 We first gave every member a new incarnation for that. A replica without rows could then have been named by both histories,
 so each message now carries the generation.
 
+### Putting the right disk back
+
+The stoppage's first advice is to put the newest disks back, and the whole-cluster test showed that it did not work. The
+start on the wrong disk had moved the mark, so the right one was now proved old. Leaving the mark alone would be unsafe: the
+peers may have seen the empty disk and formed a new pair, and the right disk would return proven, and vote without asking.
+So a wrong disk now only spoils the mark as a proof, and the right one returns as if rebooted.
+
 ### What the simulation found in this
 
 | seeds | stall | fix |

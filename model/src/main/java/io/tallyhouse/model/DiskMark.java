@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /**
  * A number in the machine's memory that outlives a process but not a reboot. Moved after each sync and before the
@@ -35,13 +36,18 @@ public final class DiskMark implements Closeable {
 
     /** Whether a directory whose last sync wrote this stamp has everything that was ever acknowledged from it. */
     public boolean proves(long stampOnDisk) throws IOException {
-        ByteBuffer mark = ByteBuffer.allocate(Long.BYTES);
-        return file.read(mark, 0) == Long.BYTES && mark.getLong(0) <= stampOnDisk;
+        return stamp().stream().anyMatch(mark -> mark <= stampOnDisk);
     }
 
     /** Whether such a directory is an old copy. After a reboot it is neither proved nor disproved. */
     public boolean disproves(long stampOnDisk) throws IOException {
         return proves(Long.MAX_VALUE) && !proves(stampOnDisk);
+    }
+
+    /** Empty after a reboot. */
+    public OptionalLong stamp() throws IOException {
+        ByteBuffer mark = ByteBuffer.allocate(Long.BYTES);
+        return file.read(mark, 0) == Long.BYTES ? OptionalLong.of(mark.getLong(0)) : OptionalLong.empty();
     }
 
     /** Stamps must never repeat or fall, even across a recovery. */

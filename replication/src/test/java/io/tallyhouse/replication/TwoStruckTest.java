@@ -12,6 +12,7 @@ import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.Stoppage.Cause;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,6 +111,28 @@ class TwoStruckTest {
         cluster.assertFilled("a", 5);
         assertThat(a.replicas().stoppages()).isEmpty();
         assertThat(Futures.await(a.replicas().rebuild(GROUP))).isEmpty();
+    }
+
+    @Test
+    void disksThatWereMissingAtAStartCanBePutBack() throws IOException {
+        c.crash();
+        cluster.fill("a", 20);
+        List<TestNode> struck = List.of(a, b);
+        List<Path> newest = new ArrayList<>();
+        for (TestNode node : struck) {
+            node.crash();
+            newest.add(node.copyOfDisk());
+            node.wipe();
+        }
+        cluster.start("a", "b", "c");
+        awaitStoppage(Cause.MAJORITY_LOST, List.of("a", "b"), List.of());
+        for (TestNode node : struck) {
+            node.stop();
+            node.restoreDisk(newest.removeFirst());
+        }
+        cluster.start("a", "b");
+
+        assertThat(cluster.countOn("c")).isEqualTo(20);
     }
 
     @Test

@@ -25,16 +25,29 @@ public final class GroupLog {
     private final LogWriter writer;
     private final Segments segments;
     private final LongSupplier nanoTime;
+    private final Runnable onUse;
     private final Map<String, Hold> holds = new HashMap<>();
     private volatile long lastPosition = -1;
     private volatile long statePosition = -1;
 
-    GroupLog(int group, GroupRecords records, LogWriter writer, Segments segments, LongSupplier nanoTime) {
+    GroupLog(
+            int group,
+            GroupRecords records,
+            LogWriter writer,
+            Segments segments,
+            LongSupplier nanoTime,
+            Runnable onUse) {
         this.group = group;
         this.records = records;
         this.writer = writer;
         this.segments = segments;
         this.nanoTime = nanoTime;
+        this.onUse = onUse;
+    }
+
+    /** Call it before the group votes or acknowledges. From the next sync on, any other disk of this node is old. */
+    public void takeIntoUse() {
+        onUse.run();
     }
 
     /** Has no incarnation if the log knows nothing of the group. */

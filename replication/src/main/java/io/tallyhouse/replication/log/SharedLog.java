@@ -1,7 +1,6 @@
 package io.tallyhouse.replication.log;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.DamagedException;
@@ -16,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -30,14 +28,14 @@ public final class SharedLog implements Closeable {
     private final Map<Integer, GroupLog> groups = new ConcurrentHashMap<>();
     private final Platform platform;
     private final Segments segments;
-    private final DiskMark mark;
+    private final RunMark mark;
     private final LogWriter writer;
     private final StepTimer syncTimes;
     private final long logId;
     private final long runId;
     private final long retainedBytes;
     private final long heldBytes;
-    private volatile boolean runRecorded;
+    private volatile boolean movesMark;
 
     /** A damaged log is set aside, and its groups start again from their rows, as new members. */
     public static SharedLog open(Path directory, Settings settings, Platform platform, MeterRegistry metrics)
@@ -77,12 +75,10 @@ public final class SharedLog implements Closeable {
             segments.close();
             throw damage;
         }
-        mark = new DiskMark(directory);
+        mark = new RunMark(directory);
         writer = new LogWriter(end, this::store, platform.logWriter());
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
-        // The mark must be from the last run, because a copy that was written to separately can be longer and still
-        // lack records. One from an earlier run shows nothing: the last may have died before it moved the mark.
-        beginRun(!runIds.isEmpty() && isMarked(runIds.getLast(), end), isMarkedByNone(runIds, end));
+        beginRun(mark.judge(runIds, end));
         metrics.gauge("replication.log.bytes", this, SharedLog::sizeBytes);
     }
 
@@ -140,30 +136,24 @@ public final class SharedLog implements Closeable {
         }
     }
 
-    /** The mark is a run's random id plus the position that it had synced. */
-    private boolean isMarked(long run, long end) throws IOException {
-        return mark.proves(run + end) && !mark.proves(run);
-    }
-
-    private boolean isMarkedByNone(Set<Long> runs, long end) throws IOException {
-        for (long run : runs) {
-            if (isMarked(run, end)) {
-                return false;
-            }
-        }
-        return mark.proves(Long.MAX_VALUE);
-    }
-
-    /** The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. */
-    private void beginRun(boolean provenCurrent, boolean provenOld) throws IOException {
+    /**
+     * The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. On an
+     * empty or old disk it stays until a group runs, so that the right disk can still be put back.
+     */
+    private void beginRun(RunMark.Verdict verdict) throws IOException {
+        boolean isOld = verdict == RunMark.Verdict.OLD;
         for (GroupLog group : groups.values()) {
-            if (!provenCurrent && group.state().getIncarnation() != 0) {
-                group.update(state -> state.setRecovering(true).setKnownOld(provenOld || state.getKnownOld()));
+            if (verdict != RunMark.Verdict.CURRENT && group.state().getIncarnation() != 0) {
+                group.update(state -> state.setRecovering(true).setKnownOld(isOld || state.getKnownOld()));
             }
         }
         recordRun();
-        mark.moveTo(runId + writer.syncedEnd());
-        runRecorded = true;
+        if (isOld) {
+            mark.displace();
+        } else {
+            mark.moveTo(runId, writer.syncedEnd());
+            movesMark = true;
+        }
     }
 
     private void recordRun() throws IOException {
@@ -174,13 +164,13 @@ public final class SharedLog implements Closeable {
     private void store(long position, Frame frame) throws IOException {
         long startNanos = platform.nanoTime();
         segments.writeAndSync(position, frame.seal(position, logId));
-        if (runRecorded) {
-            mark.moveTo(runId + position + frame.size());
+        if (movesMark) {
+            mark.moveTo(runId, position + frame.size());
         }
         syncTimes.finish(startNanos);
     }
 
     private GroupLog groupLog(int group, GroupRecords records) {
-        return new GroupLog(group, records, writer, segments, platform::nanoTime);
+        return new GroupLog(group, records, writer, segments, platform::nanoTime, () -> movesMark = true);
     }
 }

@@ -316,6 +316,7 @@ final class Session {
     }
 
     private void run(StoredReplica from) {
+        context.log().takeIntoUse();
         RaftGroup group = new RaftGroup(
                 context, from.rows(), from.tail(), replica.nodes().getFirst(), cause -> replica.stopped(this, cause));
         raft = group;
