@@ -251,6 +251,31 @@ class AbsenceTest {
     }
 
     @Test
+    void puttingTheNewestDisksBackEndsAStoppage() throws IOException {
+        start(3, 3_600_000);
+        cluster.stop("a");
+        Path old = cluster.backUp("a");
+        cluster.start("a");
+        cluster.awaitCaughtUp("a");
+        cluster.stop("c");
+        putSome();
+        List.of("a", "b").forEach(cluster::stop);
+        Map<String, Path> newest = Map.of("a", cluster.backUp("a"), "b", cluster.backUp("b"));
+        cluster.restore("a", old);
+        cluster.wipe("b");
+        cluster.holders.forEach(cluster::start);
+        cluster.awaitStoppage("c", MAJORITY_LOST, List.of("a", "b"), List.of());
+
+        for (String node : newest.keySet()) {
+            cluster.stop(node);
+            cluster.restore(node, newest.get(node));
+        }
+        newest.keySet().forEach(cluster::start);
+
+        assertAllThere();
+    }
+
+    @Test
     void onlyTheGroupsThatLostTwoDisksStop() throws IOException {
         start(5, 3_600_000);
         putSome();
