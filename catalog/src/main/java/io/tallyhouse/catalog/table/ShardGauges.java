@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 record ShardGauges(Supplier<List<Survey>> surveys) {
     void register(MeterRegistry metrics) {
         for (FieldDescriptor count : Census.getDescriptor().getFields()) {
+            if (count.getJavaType() != FieldDescriptor.JavaType.LONG) {
+                continue;
+            }
             Gauge.builder(
                             "tallyhouse.catalog." + count.getName(),
                             () -> surveys.get().stream()
