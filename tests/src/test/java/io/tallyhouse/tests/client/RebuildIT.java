@@ -107,7 +107,9 @@ class RebuildIT {
 
         Run check = run("check");
         assertThat(check.exitCode()).isOne();
-        assertThat(check.out().lines().filter(line -> line.contains("MISSING"))).as("%s", check).hasSize(ALL_COMMITS - KEPT_COMMITS);
+        assertThat(check.out().lines().filter(line -> line.contains("MISSING")))
+                .as("%s", check)
+                .hasSize(ALL_COMMITS - KEPT_COMMITS);
         assertThat(events.append(Events.rows(0))).isGreaterThan(ALL_COMMITS);
     }
 
