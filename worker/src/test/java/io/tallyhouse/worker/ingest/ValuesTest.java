@@ -110,6 +110,14 @@ class ValuesTest {
     }
 
     @Test
+    void aBinaryKeyMayBeEmpty() {
+        TestTable table = sender.table(
+                optional(1, "counts", Types.MapType.ofRequired(2, 3, Types.BinaryType.get(), Types.LongType.get())));
+        sender.send(table, "{'counts': {'': 2}}");
+        assertThat(Sender.rows(table)).singleElement().asString().endsWith("=2}");
+    }
+
+    @Test
     void filesArePartitionedAndCarryStatistics() {
         Schema schema = new Schema(
                 optional(1, "at", Types.TimestampType.withZone()), optional(2, "page", Types.StringType.get()));

@@ -98,7 +98,9 @@ record Converter(Scalars scalars, LongConsumer memory) {
         Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
         JsonSyntax.forEachMember(object, member -> {
             memory.accept(2 * OBJECT_BYTES);
-            Object key = read(new Value(Kind.CELL, member.name()), map.fields().getFirst());
+            // As a cell, the empty key of no bytes would be taken for a null.
+            Kind kind = map.keyType().typeId() == Type.TypeID.BINARY ? Kind.STRING : Kind.CELL;
+            Object key = read(new Value(kind, member.name()), map.fields().getFirst());
             checkArgument(!entries.containsKey(key), "'%s' is there twice", member.name());
             entries.put(key, member(member, map.fields().getLast()));
         });
