@@ -1750,6 +1750,7 @@ components:
         file-format: {enum: [parquet, avro, orc]}
         spec-id: {type: integer}
         partition: {type: array, description: 'One typed value for each field of the spec'}
+        partition-key: {type: string, description: 'Only in a listing, where a source column of the spec has been dropped and its value is null. Equal for the files of one partition'}
         record-count: {type: integer}
         file-size-in-bytes: {type: integer}
         data-sequence-number: {type: integer, description: 'Always in a listing. In a commit, only a replace may give it'}

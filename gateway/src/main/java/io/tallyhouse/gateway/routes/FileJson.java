@@ -74,6 +74,10 @@ record FileJson(String location, TableLayout layout, JsonGenerator json) {
             }
         }
         json.writeEndArray();
+        // A value whose column was dropped has no type and shows as null, yet still decides which deletes apply.
+        if (fields.stream().anyMatch(field -> field.type() instanceof Types.UnknownType)) {
+            json.writeStringField("partition-key", HEX.formatHex(encoded.toByteArray()));
+        }
     }
 
     private void writeColumns(FileEntry file) throws IOException {
