@@ -1,0 +1,74 @@
+package io.tallyhouse.tests.random.readers;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.tests.random.forms.JsonForms;
+import io.tallyhouse.tests.random.model.Filter;
+import io.tallyhouse.tests.random.model.Row;
+import io.tallyhouse.tests.random.subject.Listing;
+import io.tallyhouse.tests.random.subject.PyIcebergLimits;
+import io.tallyhouse.tests.random.subject.StoredFile;
+import io.tallyhouse.tests.random.subject.Subject;
+import java.util.List;
+import java.util.Optional;
+
+/** Stock PyIceberg, through the manifests that the server renders. */
+record PyIcebergReader(Subject subject, Listing listing, Depth depth) implements Reader {
+    enum Depth {
+        /** It does everything. */
+        SCAN,
+        /** It only chooses the files, which it can for some filters that Arrow cannot apply. */
+        PLAN
+    }
+
+    @Override
+    public String name() {
+        return depth == Depth.SCAN ? "PyIceberg" : "PyIceberg's plan";
+    }
+
+    @Override
+    public Optional<String> excuse(Filter filter) {
+        return PyIcebergLimits.whyNotScan(subject, listing, filter)
+                .or(() -> PyIcebergLimits.whyNotFilterRows(subject, filter).filter(_ -> depth == Depth.SCAN));
+    }
+
+    @Override
+    public Optional<String> excuse(RuntimeException failure) {
+        return PyIcebergLimits.explain(failure);
+    }
+
+    @Override
+    public boolean isUndecided(Filter filter, Row row) {
+        return PyIcebergLimits.isUndecided(filter, row);
+    }
+
+    @Override
+    public Row blurred(Row row) {
+        return PyIcebergLimits.withEmpties(subject.schema(), row);
+    }
+
+    @Override
+    public int filters() {
+        return depth == Depth.SCAN ? 4 : 8;
+    }
+
+    @Override
+    public List<Row> rows(Filter filter) {
+        JsonNode given = JsonForms.PYTHON.write(filter);
+        if (depth == Depth.SCAN) {
+            return subject.python("scan", given)
+                    .valueStream()
+                    .map(row -> (Row) JsonForms.read(subject.schema(), row))
+                    .toList();
+        }
+        return subject.python("plan", given)
+                .valueStream()
+                .map(StoredFile::all)
+                .flatMap(task ->
+                        subject
+                                .files()
+                                .rows(subject.contents(), task.getFirst(), task.subList(1, task.size()))
+                                .stream())
+                .filter(row -> logic().keeps(filter, row))
+                .toList();
+    }
+}
