@@ -41,6 +41,16 @@ final class Blocks {
         return UnsafeByteOperations.unsafeWrap(framed.array());
     }
 
+    /** The data of blocks that have been verified. */
+    static ByteString unframe(ByteString blocks) {
+        ByteString data = ByteString.EMPTY;
+        for (int start = 0; start < blocks.size(); start += FRAMED_BLOCK_BYTES) {
+            int end = Math.min(start + FRAMED_BLOCK_BYTES, blocks.size()) - Integer.BYTES;
+            data = data.concat(blocks.substring(start, end));
+        }
+        return data;
+    }
+
     static boolean areIntact(String key, long firstBlock, ByteString blocks) {
         ByteBuffer framed = blocks.asReadOnlyByteBuffer().slice();
         for (int start = 0; start < framed.limit(); start += FRAMED_BLOCK_BYTES) {

@@ -1,13 +1,12 @@
 package io.tallyhouse.store;
 
-import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.store.format.Payload;
-import io.tallyhouse.store.format.Read;
-import io.tallyhouse.store.format.Reads;
-import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Write;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -20,96 +19,61 @@ import java.util.Map;
  * which a busy node makes slow. What this misses is left to {@link Refiller}.
  */
 record BulkRefill(Disk disk, Coordinator coordinator, RateLimiter bytesPerSecond, Counter repaired) {
-    private static final int MESSAGE_BYTES = Blocks.CHUNK_BYTES;
-    private static final int MESSAGES_AT_ONCE = 4;
-    /** However small, an object costs a seek and a row. */
-    private static final int LEAST_BYTES = 4 << 10;
-
     private static final long PATIENCE_NANOS = 2_000_000_000;
 
-    private record Lacking(String key, Write write) {
-        int costBytes() {
-            return (int) Math.max(write.getSize(), LEAST_BYTES);
-        }
-
-        Read whole() {
-            return Read.newBuilder()
-                    .setKey(key)
-                    .setWriteId(write.getId())
-                    .setBlockCount(Blocks.CHUNK_BLOCKS)
-                    .build();
-        }
-    }
+    private record Fetched(String key, Write write, Payload payload) {}
 
     void fetch(List<String> keys) {
-        List<Lacking> small = keys.stream()
-                .map(key -> new Lacking(key, disk.index().row(key).getVote().getWrite()))
-                .filter(object -> object.write().getSize() > 0 && object.write().getSize() <= Uploader.PACKED_BYTES)
-                .toList();
+        Map<SizedVersion, Write> lacking = new LinkedHashMap<>();
+        for (String key : keys) {
+            Write write = disk.index().row(key).getVote().getWrite();
+            lacking.put(new SizedVersion(key, write.getId(), write.getSize()), write);
+        }
         coordinator
                 .placement()
                 .inBatches(
-                        small,
-                        Lacking::key,
+                        lacking.keySet().stream().filter(BulkReader::isPacked).toList(),
+                        SizedVersion::key,
                         (holders, objects) -> Concurrently.forEach(
-                                inMessages(objects), MESSAGES_AT_ONCE, message -> fetch(holders, message)));
+                                BulkReader.inMessages(objects),
+                                BulkReader.MESSAGES_AT_ONCE,
+                                message -> keep(lacking, fetch(holders, message))));
     }
 
-    private static List<List<Lacking>> inMessages(List<Lacking> objects) {
-        List<List<Lacking>> messages = new ArrayList<>();
-        int bytes = MESSAGE_BYTES;
-        for (Lacking object : objects) {
-            bytes += object.costBytes();
-            if (bytes > MESSAGE_BYTES) {
-                messages.add(new ArrayList<>());
-                bytes = object.costBytes();
-            }
-            messages.getLast().add(object);
-        }
-        return messages;
-    }
-
-    private void fetch(Holders holders, List<Lacking> objects) {
+    private Map<SizedVersion, ByteString> fetch(Holders holders, List<SizedVersion> objects) {
         Peers peers = coordinator.peers();
         List<String> others = holders.members().stream()
                 .filter(node -> !node.equals(peers.self()))
                 .toList();
         if (others.isEmpty()) {
-            return;
+            return Map.of();
         }
-        bytesPerSecond.acquire(objects.stream().mapToInt(Lacking::costBytes).sum());
-        Reads.Builder reads = Reads.newBuilder().addAllReads(Lists.transform(objects, Lacking::whole));
-        Replies replies = peers.askAll(
-                List.of(peers.bestFirst(others).next()),
-                Request.newBuilder().setReads(reads).build());
-        if (replies.awaitNext(PATIENCE_NANOS)) {
-            keep(objects, replies.gather(1, 0).getFirst().getCopiesList());
-        }
+        bytesPerSecond.acquire(objects.stream().mapToInt(BulkReader::costBytes).sum());
+        return new BulkReader(coordinator).fetchFrom(peers.bestFirst(others).next(), objects, PATIENCE_NANOS);
     }
 
-    private void keep(List<Lacking> objects, List<ByteString> copies) {
-        Map<Lacking, Payload> intact = new LinkedHashMap<>();
-        for (int position = 0; position < objects.size(); position++) {
-            Lacking object = objects.get(position);
-            ByteString blocks = copies.get(position);
-            if (blocks.size() == Blocks.framedSize(object.write().getSize())) {
-                InputStream content = ObjectStream.whole(object.key(), object.write(), _ -> blocks);
-                Staged staged = coordinator
-                        .uploader()
-                        .stage(
-                                object.key(),
-                                content,
-                                Holders.only(coordinator.peers().self()));
-                if (staged.matches(object.write())) {
-                    intact.put(object, staged.payload());
-                }
+    private void keep(Map<SizedVersion, Write> lacking, Map<SizedVersion, ByteString> copies) {
+        List<Fetched> intact = new ArrayList<>();
+        copies.forEach((object, blocks) -> {
+            Write write = requireNonNull(lacking.get(object));
+            InputStream content = ObjectStream.whole(object.key(), write, _ -> blocks);
+            Staged staged = coordinator
+                    .uploader()
+                    .stage(
+                            object.key(),
+                            content,
+                            Holders.only(coordinator.peers().self()));
+            if (staged.matches(write)) {
+                intact.add(new Fetched(object.key(), write, staged.payload()));
             }
+        });
+        if (!intact.isEmpty()) {
+            disk.writer()
+                    .commit(batch -> intact.forEach(object -> {
+                        if (batch.refill(object.key(), object.write(), object.payload())) {
+                            repaired.increment();
+                        }
+                    }));
         }
-        disk.writer()
-                .commit(batch -> intact.forEach((object, payload) -> {
-                    if (batch.refill(object.key(), object.write(), payload)) {
-                        repaired.increment();
-                    }
-                }));
     }
 }

@@ -6,18 +6,23 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.format.Write;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The object store as any node's code sees it. */
 final class ReplicatedStore implements ObjectStore {
+    private static final int SINGLE_READS_AT_ONCE = 16;
+
     private final Coordinator coordinator;
     private final Checker checker;
     private final Lister lister;
@@ -83,6 +88,21 @@ final class ReplicatedStore implements ObjectStore {
                 }
             }
         });
+    }
+
+    @Override
+    public List<ByteString> readAll(List<SizedVersion> versions) {
+        Map<SizedVersion, ByteString> contents = new ConcurrentHashMap<>();
+        new BulkReader(coordinator)
+                .fetch(versions.stream().filter(version -> isKey(version.key())).toList())
+                .forEach((version, blocks) -> contents.put(version, Blocks.unframe(blocks)));
+        Concurrently.forEach(
+                versions.stream()
+                        .filter(version -> !contents.containsKey(version))
+                        .toList(),
+                SINGLE_READS_AT_ONCE,
+                missed -> contents.put(missed, readWhole(missed)));
+        return versions.stream().map(contents::get).toList();
     }
 
     @Override

@@ -3,9 +3,12 @@ package io.tallyhouse.store;
 import static io.tallyhouse.store.TestCluster.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.format.Request;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -56,6 +59,25 @@ class CostTest extends ThreeNodeTest {
         // A busy machine makes some answers late enough for the other node to be asked too.
         assertThat(sent.size() - toSilent.get()).isEqualTo(1_000);
         assertThat(toSilent.get()).isLessThan(500);
+    }
+
+    @Test
+    void smallObjectsAreReadManyToAMessageAndDamagedOnesElsewhere() throws IOException {
+        List<SizedVersion> versions = putMany("a", "small/", 200).stream()
+                .map(object -> new SizedVersion(object.key(), object.writeId(), object.size()))
+                .toList();
+        List<ByteString> contents = versions.stream()
+                .map(version -> ByteString.copyFrom(contentOf(version.key())))
+                .toList();
+        cluster.awaitRepaired();
+        cluster.refuse((_, request) -> request.hasReads() && !sent.add(request));
+
+        assertThat(cluster.via(TestCluster.CLIENT).readAll(versions)).isEqualTo(contents);
+        assertThat(sent).hasSize(1);
+
+        Files.write(cluster.dataFiles("a").getFirst(), new byte[100 * SMALL]);
+        assertThat(cluster.via("a").readAll(versions)).isEqualTo(contents);
+        assertThat(cluster.metric("a", "store.copies.damaged")).isPositive();
     }
 
     @Test

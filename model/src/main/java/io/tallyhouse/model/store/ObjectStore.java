@@ -1,7 +1,10 @@
 package io.tallyhouse.model.store;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -42,6 +45,26 @@ public interface ObjectStore {
 
     /** Checksummed bytes of exactly this write, from any copy; {@code NOT_FOUND} if it has been deleted. */
     InputStream read(StoredObject object, long offset, long length);
+
+    /** All the bytes of one write, in memory; {@code NOT_FOUND} unless the key holds that write, with that size. */
+    default ByteString readWhole(SizedVersion version) {
+        StoredObject object = stat(version.key())
+                .filter(found -> found.writeId() == version.writeId() && found.size() == version.size())
+                .orElseThrow(() -> Failure.NOT_FOUND.because("the store does not have " + version.key()));
+        try (InputStream content = read(object, 0, object.size())) {
+            return ByteString.readFrom(content);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    /**
+     * {@link #readWhole} for many small writes, in order and in few messages. It is no check that they exist: a write
+     * that has been deleted is still returned by a holder that has yet to hear of that.
+     */
+    default List<ByteString> readAll(List<SizedVersion> versions) {
+        return versions.stream().map(this::readWhole).toList();
+    }
 
     /** Up to {@code limit} objects under {@code prefix} with keys above {@code after}, in UTF-8 byte order. */
     List<StoredObject> list(String prefix, String after, int limit);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.io.ByteArrayInputStream;
@@ -52,6 +53,28 @@ public abstract class ObjectStoreContract {
         assertThat(object.crc32c()).isEqualTo(Hashing.crc32c().hashBytes(bytes).asInt());
         assertThat(store().stat(prefix + "a")).contains(object);
         assertThat(read(object, 0, size)).isEqualTo(bytes);
+    }
+
+    @Test
+    void readsManyWritesInOrderAndOnlyThoseNamed() {
+        List<SizedVersion> versions = new ArrayList<>();
+        List<ByteString> contents = new ArrayList<>();
+        for (int size : new int[] {5_000, 0, 65_536, 262_144, 1, 262_145, 65_537, 250_000, 250_001, 250_002, 7}) {
+            StoredObject object = put("size " + size, bytes(size, size));
+            versions.addAll(List.of(sized(object, size), sized(object, size)));
+            contents.addAll(List.of(ByteString.copyFrom(bytes(size, size)), ByteString.copyFrom(bytes(size, size))));
+        }
+        StoredObject longer = store().stat(prefix + "size 65537").orElseThrow();
+
+        assertThat(store().readAll(versions)).isEqualTo(contents);
+        for (SizedVersion wrong : List.of(
+                sized(longer, 65_536),
+                sized(longer, 65_538),
+                sized(longer, 0),
+                new SizedVersion(longer.key(), longer.writeId() ^ 1, longer.size()),
+                new SizedVersion(prefix + "absent", longer.writeId(), longer.size()))) {
+            assertFails(Failure.NOT_FOUND, () -> store().readAll(List.of(versions.getFirst(), wrong)));
+        }
     }
 
     @ParameterizedTest
@@ -192,6 +215,10 @@ public abstract class ObjectStoreContract {
         try (InputStream content = store().read(object, offset, length)) {
             return content.readAllBytes();
         }
+    }
+
+    private static SizedVersion sized(StoredObject object, long size) {
+        return new SizedVersion(object.key(), object.writeId(), size);
     }
 
     private static byte[] bytes(long seed, int size) {
