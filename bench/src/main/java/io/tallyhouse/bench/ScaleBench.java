@@ -20,14 +20,18 @@ import io.tallyhouse.bench.scale.ScaleResults;
 import io.tallyhouse.bench.scale.Size;
 import io.tallyhouse.bench.scale.Stage;
 import io.tallyhouse.bench.steady.Everyday;
+import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,12 +41,13 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Time the load of `bench commit` in an otherwise empty catalog, grow the catalog, and time the same tables again.",
-            "Full size is 4,000 tenants, 300,000 tables, 20 million snapshots and live files, and 1 million dropped tables. It runs only on a cluster of its own."
+            "Full size is 4,000 tenants, 300,000 tables, 20 million snapshots and live files, and 1 million dropped tables. A given cluster needs --node-config."
         },
         footerHeading = "%nExamples:%n",
         footer = {
             "  tallyhouse bench scale --factor 0.1 --json scale.json",
-            "  tallyhouse bench scale --steps 4 --largest-table"
+            "  tallyhouse bench scale --steps 4 --largest-table",
+            "  tallyhouse bench scale --seed-only --url http://10.0.0.1:8100 --node-config a.properties"
         })
 final class ScaleBench extends Benchmark {
     private static final int EVERYDAY_SECONDS = 90;
@@ -71,6 +76,16 @@ final class ScaleBench extends Benchmark {
             description = "Unreported runs first, so that the empty catalog's is as warm as the others (default: 1).")
     int rehearsals = 1;
 
+    @Option(
+            names = "--node-config",
+            paramLabel = "F",
+            description = "For a given cluster: any node's configuration, since seeding joins it as a peer.")
+    @Nullable
+    Path nodeConfig;
+
+    @Option(names = "--seed-only", description = "Grow a given cluster's catalog, time nothing, and leave it grown.")
+    boolean seedOnly;
+
     @Mixin
     LoadOptions load;
 
@@ -86,9 +101,25 @@ final class ScaleBench extends Benchmark {
         }
     }
 
+    record SeedReport(String caveat, ScaleResults.Seeding seeding, Census census) implements Report {
+        @Override
+        public boolean passed() {
+            return census.includes(seeding.size());
+        }
+
+        @Override
+        public void print(PrintWriter out) {
+            out.println(caveat);
+            WriterReport.line(out, "seeded", seeding);
+            WriterReport.line(out, "catalog", census + (passed() ? "" : "; FAILED, as more was seeded"));
+        }
+    }
+
     @Override
     Workload workload() {
-        Preconditions.checkArgument(!given.isNamed(), "this benchmark runs only on a cluster of its own");
+        Preconditions.checkArgument(
+                given.isNamed() == (nodeConfig != null), "a given cluster and --node-config go together");
+        Preconditions.checkArgument(given.isNamed() || !seedOnly, "--seed-only is for a given cluster");
         Preconditions.checkArgument(
                 steps > 0 && rehearsals >= 0, "steps must be positive, and rehearsals cannot be negative");
         var _ = Size.times(factor);
@@ -99,16 +130,35 @@ final class ScaleBench extends Benchmark {
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        try (CatalogPeer peer =
-                new CatalogPeer(target.ownCluster(), target.admin().cluster().shards())) {
-            return new ScaleReport(measure(target, peer, workload));
+        List<ClusterStatus.Shard> shards = target.admin().cluster().shards();
+        try (CatalogPeer peer = nodeConfig == null
+                ? new CatalogPeer(target.ownCluster(), shards)
+                : new CatalogPeer(NodeConfig.read(nodeConfig), scratch, shards)) {
+            return seedOnly ? seed(target, peer) : new ScaleReport(measure(target, peer, workload));
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         }
     }
 
+    private SeedReport seed(Target target, CatalogPeer peer) throws InterruptedException {
+        Size size = Size.times(factor);
+        long bytesBefore = Census.of(target, target.metrics()).bytesPerCopy();
+        Growth growth = new Growth(target, peer, size.tenants());
+        growth.addTablesUpTo(size.tables());
+        long bytesOfTables = Census.of(target, target.metrics()).bytesPerCopy() - bytesBefore;
+        growth.addDroppedTablesUpTo(size.droppedTables());
+        target.keepTenants();
+        return new SeedReport(
+                ScaleResults.CAVEAT,
+                ScaleResults.Seeding.of(growth, bytesOfTables),
+                Census.settled(target, census -> census.includes(size)));
+    }
+
     private ScaleResults measure(Target target, CatalogPeer peer, Workload workload)
             throws IOException, InterruptedException {
+        Census found = Census.of(target, target.metrics());
+        Preconditions.checkArgument(
+                found.tables() + found.droppedTables() == 0, "the catalog must start empty, but it has %s", found);
         TimedRun run = TimedRun.prepare(target, workload, Map.of(), STYLE);
         Growth growth = new Growth(target, peer, Size.times(factor).tenants());
         Reads reads = Reads.prepare(growth, run.fleet());
@@ -135,7 +185,9 @@ final class ScaleBench extends Benchmark {
 
             run = again(run);
             census = Census.settled(target, growth.size(), workload.tables());
-            PageCache.evictRows(target.ownCluster());
+            if (target.isOwn()) {
+                PageCache.evictRows(target.ownCluster());
+            }
             RunClock clock = RunClock.startingSoon(workload);
             if (step == steps) {
                 idleCommits = idle.commitBeside(workload, clock);
@@ -151,7 +203,7 @@ final class ScaleBench extends Benchmark {
                 ScaleResults.Seeding.of(growth, bytesOfTables),
                 stages,
                 idleResult,
-                Restart.measure(target),
+                target.isOwn() ? Restart.measure(target) : null,
                 everydayResult,
                 largest);
     }

@@ -3,6 +3,7 @@ package io.tallyhouse.node;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
-/** What a node costs beyond its own JVM, as Linux counts it. The {@code machine} figures include other programs. */
+/** What a node costs that only Linux can tell. The {@code machine} figures include other programs. */
 final class KernelMetrics {
     private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
     private static final double TICKS_PER_SECOND = 100;
@@ -31,9 +32,20 @@ final class KernelMetrics {
 
     static void register(MeterRegistry metrics, String host) {
         counter(metrics, "process.children.cpu.seconds", () -> childrenTicks() / TICKS_PER_SECOND);
+        Gauge.builder("process.resident.bytes", KernelMetrics::residentBytes).register(metrics);
         counter(metrics, "machine.sent.packets", () -> sentPackets(host));
         counter(metrics, "machine.disk.flushes", () -> overDisks(FLUSHES));
         counter(metrics, "machine.disk.written.bytes", () -> SECTOR_BYTES * overDisks(SECTORS_WRITTEN));
+    }
+
+    private static double residentBytes() {
+        try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
+            return status.filter(line -> line.startsWith("VmRSS:"))
+                    .mapToLong(line -> Long.parseLong(FIELDS.splitToList(line).get(1)) << 10)
+                    .sum();
+        } catch (IOException unreadable) {
+            return Double.NaN;
+        }
     }
 
     private static void counter(MeterRegistry metrics, String name, Callable<? extends Number> read) {

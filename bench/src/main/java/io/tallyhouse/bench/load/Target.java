@@ -119,6 +119,15 @@ public final class Target implements AutoCloseable {
         return List.copyOf(tenants);
     }
 
+    /** Closing then leaves them on the cluster. */
+    public void keepTenants() {
+        tenants.clear();
+    }
+
+    public boolean isOwn() {
+        return own != null;
+    }
+
     public LocalCluster ownCluster() {
         return Objects.requireNonNull(own, "the cluster is not the benchmark's own")
                 .nodes();

@@ -1,5 +1,7 @@
 package io.tallyhouse.bench.scale;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.table.TableShards;
@@ -7,10 +9,10 @@ import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.node.config.NodeConfig;
-import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.transport.NettyTransport;
+import io.tallyhouse.transport.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,7 +23,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The benchmark as one more peer of its own cluster, whose secret it holds. It has no replicas, and sends the shards
+ * The benchmark as one more peer of a cluster whose secret it holds. It has no replicas, and sends the shards
  * what a gateway would.
  */
 public final class CatalogPeer implements AutoCloseable {
@@ -34,10 +36,20 @@ public final class CatalogPeer implements AutoCloseable {
     private final Home home;
 
     public CatalogPeer(LocalCluster cluster, List<ClusterStatus.Shard> shards) throws IOException {
-        ClusterFile.Entry node = cluster.nodes().getFirst();
-        NodeConfig config = NodeConfig.read(Path.of(node.dir() + ".properties"));
-        directory = Files.createDirectories(config.directory().resolveSibling(ID));
-        transport = new NettyTransport(ID, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), config.secret());
+        this(
+                NodeConfig.read(Path.of(cluster.nodes().getFirst().dir() + ".properties")),
+                Path.of(cluster.nodes().getFirst().dir()).getParent(),
+                shards);
+    }
+
+    /** @param config any node's */
+    public CatalogPeer(NodeConfig config, Path scratch, List<ClusterStatus.Shard> shards) throws IOException {
+        transport = new NettyTransport(
+                ID,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                config.secret(),
+                config.loadTls().map(Tls.class::cast).orElse(Tls.NONE));
+        directory = Files.createTempDirectory(Files.createDirectories(scratch), ID);
         transport.setPeers(
                 config.members().stream().collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress)));
         replication = ReplicationService.start(directory, transport, config.settings(), new SimpleMeterRegistry());
@@ -63,5 +75,6 @@ public final class CatalogPeer implements AutoCloseable {
         replication.close();
         transport.close();
         LocalCluster.forgetMarks(directory);
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 }

@@ -9,12 +9,14 @@ import java.io.File;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The catalog's size as the nodes report it.
  *
- * @param bytesPerCopy rows on disk, which leaves out the log and what is still in write buffers
+ * @param bytesPerCopy rows on disk, which leaves out the log and what is still in write buffers. On a given
+ *     cluster, whose files cannot be seen, it is the nodes' own figure, with the buffers
  * @param tablesWithUpkeepDue how much maintenance is waiting
  */
 public record Census(
@@ -24,30 +26,47 @@ public record Census(
 
     /** Waits a while for the gauges to show what was seeded, and for the shards to finish tidying after it. */
     public static Census settled(Target target, Size seeded, int busyTables) throws InterruptedException {
-        int copies = target.admin().cluster().shards().getFirst().replicas().size();
+        return settled(target, census -> census.holds(seeded, busyTables));
+    }
+
+    public static Census settled(Target target, Predicate<Census> expected) throws InterruptedException {
         Instant deadline = Instant.now().plus(SETTLE_LIMIT);
         while (true) {
             Thread.sleep(POLL);
             Metrics metrics = target.metrics();
-            Census census = new Census(
-                    (long) metrics.sum("tallyhouse_catalog_tables"),
-                    (long) metrics.sum("tallyhouse_catalog_dropped_tables"),
-                    (long) metrics.sum("tallyhouse_catalog_retained_snapshots"),
-                    (long) metrics.sum("tallyhouse_catalog_live_files"),
-                    rowBytesOnDisk(target.ownCluster()) / copies,
-                    (long) metrics.sum("tallyhouse_backlog_tables"));
+            Census census = of(target, metrics);
             boolean tidy = metrics.sum("tallyhouse_backlog_tables", "chore=\"tidy\"") == 0;
-            if ((tidy && census.holds(seeded, busyTables)) || Instant.now().isAfter(deadline)) {
+            if ((tidy && expected.test(census)) || Instant.now().isAfter(deadline)) {
                 return census;
             }
         }
+    }
+
+    public static Census of(Target target, Metrics metrics) {
+        int copies = target.admin().cluster().shards().getFirst().replicas().size();
+        long rowBytes =
+                target.isOwn() ? rowBytesOnDisk(target.ownCluster()) : (long) metrics.sum("replication_rows_bytes");
+        return new Census(
+                (long) metrics.sum("tallyhouse_catalog_tables"),
+                (long) metrics.sum("tallyhouse_catalog_dropped_tables"),
+                (long) metrics.sum("tallyhouse_catalog_retained_snapshots"),
+                (long) metrics.sum("tallyhouse_catalog_live_files"),
+                rowBytes / copies,
+                (long) metrics.sum("tallyhouse_backlog_tables"));
+    }
+
+    /** For a catalog that may hold others' tables too. */
+    public boolean includes(Size seeded) {
+        return tables >= seeded.tables()
+                && droppedTables >= seeded.droppedTables()
+                && Math.min(snapshots, liveFiles) >= seeded.snapshots();
     }
 
     /** The busy tables' snapshots and files come and go with maintenance, so those counts have only a floor. */
     public boolean holds(Size seeded, int busyTables) {
         return tables == (long) busyTables + Reads.TABLES + seeded.tables()
                 && droppedTables == seeded.droppedTables()
-                && Math.min(snapshots, liveFiles) >= seeded.snapshots();
+                && includes(seeded);
     }
 
     /** A file that RocksDB deletes meanwhile counts as empty. */

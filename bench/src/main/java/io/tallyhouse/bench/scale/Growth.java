@@ -18,14 +18,16 @@ public final class Growth {
     private static final Duration BETWEEN_FILES = Duration.ofMinutes(15);
 
     /** A change of name is half a dozen round trips, each of little work. */
-    private static final int CHANGES_AT_ONCE = 8 * Parallel.callers();
+    private static final int CHANGES_FOR_A_CALLER = 8;
 
-    private static final int HISTORIES_AT_ONCE = 2 * Parallel.callers();
+    private static final int HISTORIES_FOR_A_CALLER = 2;
+    private static final int CALLERS_FOR_A_NODE = 14;
 
     private record Owner(io.tallyhouse.client.Tenant outside, Tenant inside) {}
 
     private final Target target;
     private final Seeder seeder;
+    private final int callers;
     private final List<Owner> owners;
     private final Stopwatch onTables = Stopwatch.createUnstarted();
     private final Stopwatch onDroppedTables = Stopwatch.createUnstarted();
@@ -36,10 +38,14 @@ public final class Growth {
     public Growth(Target target, CatalogPeer peer, int tenants) {
         this.target = target;
         this.seeder = new Seeder(peer);
+        // Separate machines need as many requests in flight as they can take, however small this one is.
+        this.callers = target.isOwn()
+                ? Parallel.callers()
+                : CALLERS_FOR_A_NODE * target.urls().size();
         int missing = Math.max(0, tenants - target.credentials().size());
-        forEach("Creating more tenants", 0, missing, Parallel.callers(), _ -> target.createTenant());
+        forEach("Creating more tenants", 0, missing, callers, _ -> target.createTenant());
         List<TenantCredentials> all = target.credentials();
-        owners = Parallel.map("Signing in", all.size(), Parallel.callers(), target.progress(), index -> {
+        owners = Parallel.map("Signing in", all.size(), callers, target.progress(), index -> {
             TenantCredentials credentials = all.get(index);
             var outside = target.signIn(credentials);
             outside.createNamespace(Namespace.of(Seeder.NAMESPACE));
@@ -68,7 +74,7 @@ public final class Growth {
 
     public void addTablesUpTo(int total) {
         onTables.start();
-        forEach("Seeding tables with their histories", tables, total, HISTORIES_AT_ONCE, index -> {
+        forEach("Seeding tables with their histories", tables, total, HISTORIES_FOR_A_CALLER * callers, index -> {
             Seeder.History history = new Seeder.History(Size.snapshotsOf(index), 1, BETWEEN_FILES);
             seeder.addTable(ownerOf(index).inside(), "t" + index, history);
         });
@@ -82,7 +88,7 @@ public final class Growth {
                 "Creating and dropping tables",
                 droppedTables,
                 total,
-                CHANGES_AT_ONCE,
+                CHANGES_FOR_A_CALLER * callers,
                 index -> seeder.addDroppedTable(ownerOf(index).inside(), "dropped" + index));
         droppedTables = Math.max(droppedTables, total);
         onDroppedTables.stop();

@@ -20,10 +20,10 @@ public record ScaleResults(
         double p99Ratio,
         IdleTables.Result idleTables,
         double idleP99Ratio,
-        Restart restart,
+        @Nullable Restart restart,
         Everyday.@Nullable Result everyday,
         @Nullable LargestTable largestTable) {
-    private static final String CAVEAT = "Seeded entries name files that were never uploaded; their tables have"
+    public static final String CAVEAT = "Seeded entries name files that were never uploaded; their tables have"
             + " compaction.enabled=false and are not audited. Dropped tables had no files. Timed commits name real files.";
 
     /**
@@ -59,7 +59,7 @@ public record ScaleResults(
             Seeding seeding,
             List<Stage> stages,
             IdleTables.Result idle,
-            Restart restart,
+            @Nullable Restart restart,
             Everyday.@Nullable Result everyday,
             @Nullable LargestTable largest) {
         double lastP99Ms = stages.getLast().writers().commit().p99Ms();
@@ -101,7 +101,10 @@ public record ScaleResults(
                     String.format(Locale.ROOT, "size %.3f", stage.factor()),
                     stage.writers().commit());
         }
-        WriterReport.line(out, "restart", restart);
+        WriterReport.line(
+                out,
+                "restart",
+                restart == null ? "not tried on a given cluster, nor was its page cache emptied" : restart);
         WriterReport.line(out, "idle tables", idleTables.firstCommit());
         WriterReport.line(
                 out,

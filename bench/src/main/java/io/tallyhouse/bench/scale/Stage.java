@@ -1,18 +1,13 @@
 package io.tallyhouse.bench.scale;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import com.google.common.base.CharMatcher;
+import io.tallyhouse.bench.load.Metrics;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.TimedRun;
 import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.WriterReport;
 import io.tallyhouse.model.Futures;
-import io.tallyhouse.node.local.ClusterFile;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +28,13 @@ public record Stage(
         Verdict check) {
 
     public static Stage measure(double factor, Size seeded, Census census, TimedRun run, Reads reads, RunClock clock)
-            throws IOException, InterruptedException {
+            throws InterruptedException {
         CompletableFuture<Reads.Result> timedReads = reads.beside(run.plan().workload(), clock);
         WriterReport writers = run.measure(clock);
         WriterReport.line(run.target().progress(), "Timed", writers.commit());
-        List<Long> residentBytes = new ArrayList<>();
-        for (ClusterFile.Entry node : run.target().ownCluster().nodes()) {
-            residentBytes.add(residentBytesOf(node.pid()));
-        }
+        List<Long> residentBytes = run.target().metrics().nodes().stream()
+                .map(node -> (long) new Metrics(List.of(node)).sum("process_resident_bytes"))
+                .toList();
         return new Stage(
                 factor,
                 census,
@@ -65,12 +59,5 @@ public record Stage(
                 "resident MB",
                 residentBytes.stream().map(bytes -> bytes >> 20).toList());
         WriterReport.line(out, "check", check);
-    }
-
-    private static long residentBytesOf(long pid) throws IOException {
-        return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
-                .filter(line -> line.startsWith("VmRSS:"))
-                .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
-                .sum();
     }
 }

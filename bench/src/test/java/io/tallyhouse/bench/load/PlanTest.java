@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanTest {
     @Test
@@ -63,6 +66,57 @@ class PlanTest {
                 .isEqualTo(Plan.startOfDayMicros(1))
                 .isGreaterThan(first.file(last, 0).timeMicros());
         assertThat(next.file(next.commit(0), 0).timeMicros()).isEqualTo(next.startMicros());
+    }
+
+    @Test
+    void thePartsTogetherAreTheWholeLoad() {
+        Plan whole = new Plan(workload(0), Part.WHOLE, 2);
+
+        Stream<String> ofParts = IntStream.rangeClosed(1, 3)
+                .mapToObj(number -> new Part(number, 3))
+                .flatMap(part -> whenAndWhere(new Plan(workload(0), part, 2), part));
+
+        assertThat(ofParts.sorted().toList())
+                .isEqualTo(whenAndWhere(whole, Part.WHOLE).sorted().toList());
+    }
+
+    /** Each table gets a file every 3 s, so its turn comes after 74. A short stagger must make up for lost time. */
+    @ParameterizedTest
+    @ValueSource(ints = {225, 60})
+    void aStaggerLeavesTablesAtEveryStageBetweenCompactions(int seconds) {
+        Plan plan = new Plan(
+                new Workload(1000, 10, seconds, 10, 3000, 0, 10, 10, 1, 0, 4, 0, 86_400, 1), Part.WHOLE, seconds);
+        List<Plan.Entry> commits =
+                IntStream.range(0, plan.commits()).mapToObj(plan::commit).toList();
+        int[] files = new int[3000];
+        commits.stream()
+                .filter(commit -> commit.dueNanos() < plan.workload().warmUpNanos())
+                .forEach(commit -> files[commit.table()]++);
+
+        Map<Integer, Long> byStage =
+                IntStream.of(files).boxed().collect(Collectors.groupingBy(count -> count / 15, Collectors.counting()));
+
+        assertThat(IntStream.range(0, 4).mapToObj(byStage::get)).allMatch(tables -> tables > 520 && tables < 690);
+        assertThat(commits.size() - IntStream.of(files).sum()).isBetween(9_600, 10_400);
+        assertThat(commits).isSortedAccordingTo(Comparator.comparingLong(Plan.Entry::dueNanos));
+    }
+
+    @Test
+    void latenciesAddUpAsIfOneGeneratorHadTimedThemAll() {
+        Latency quick = Latency.of(LongStream.generate(() -> 1_000_000).limit(980));
+        Latency slow = Latency.of(LongStream.range(0, 20).map(index -> index == 0 ? -1 : 2_000_000));
+
+        Latency both = quick.plus(slow);
+
+        assertThat(List.of(both.p50Ms(), both.p99Ms())).containsExactly(1.0, 2.0);
+        assertThat(List.of(both.count(), both.misses())).containsExactly(1000L, 1L);
+        assertThat(both.maxMs()).isEqualTo(slow.maxMs());
+    }
+
+    private static Stream<String> whenAndWhere(Plan plan, Part part) {
+        return IntStream.range(0, plan.commits())
+                .mapToObj(plan::commit)
+                .map(commit -> commit.dueNanos() + " " + part.global(commit.table()) + " " + commit.files());
     }
 
     private static List<Plan.Entry> commits(int tickMs) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +20,7 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.client.http.Trust;
+import io.tallyhouse.node.Main;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
@@ -128,6 +130,29 @@ class BenchIT {
         Run.of("bench merge", files.getFirst()).failsWith(1, "each part is needed once");
         Run.of("bench merge", files.getFirst(), files.getFirst()).failsWith(1, "each part is needed once");
         Run.of(load, "--dir", CLUSTER.directory()).failsWith(1, "--start-at passed");
+    }
+
+    @Test
+    void theEnvironmentNamesTheClusterAndOverloadLeavesDescriptorsToReportWith() throws Exception {
+        // The generator starts with about 300 descriptors open, and each burst would take 400 connections more.
+        String load = "bench commit --rate 400 --tick-ms 1000 --seconds 2 --warm-up 0 --tables 4 --no-live-uploads";
+        ProcessBuilder builder = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "ulimit -n 600 && exec \"$0\" -Xmx512m -XX:TieredStopAtLevel=1 %s %s"
+                                .formatted(Main.class.getName(), load),
+                        ProcessHandle.current().info().command().orElseThrow())
+                .redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment()
+                .put("TALLYHOUSE_URL", CLUSTER.nodes().getFirst().url().toString());
+        builder.environment().put("TALLYHOUSE_ADMIN_TOKEN", CLUSTER.adminToken());
+
+        Process bench = builder.start();
+        String output = new String(bench.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(bench.waitFor()).as(output).isZero();
+        assertThat(output).contains("the commit alone", "on 1 of 1 nodes").doesNotContain("Starting", "not sent");
     }
 
     @Test

@@ -4,13 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Json;
+import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScaleBenchIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1);
+
+    @Test
+    void aGivenClusterIsTimedWhileEmptyAndCanBeLeftSeeded(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+        String config = CLUSTER.local().nodes().getFirst().dir() + ".properties";
+        String scale = "bench scale --factor 0.0001 --rehearsals 0 --rate 50 --seconds 1 --warm-up 0 --tables 4 --dir";
+        Run.of(scale, CLUSTER.directory()).failsWith(1, "--node-config");
+
+        assertThat(Run.of(scale, CLUSTER.directory(), "--node-config", config).lines())
+                .anyMatch(line -> line.contains("not tried on a given cluster"));
+        Run.of(scale, CLUSTER.directory(), "--node-config", config, "--seed-only", "--json", file)
+                .lines();
+
+        assertThat(Json.read(Files.readAllBytes(file)).at("/census/snapshots").asLong())
+                .isGreaterThanOrEqualTo(2_000);
+        assertThat(CLUSTER.admin().tenants().filter(tenant -> !tenant.deleting()))
+                .hasSize(1);
+        Run.of(scale, CLUSTER.directory(), "--node-config", config).failsWith(1, "must start empty");
+    }
+
     @Test
     void theCatalogGrowsAsSeededAndEveryRunIsChecked(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("report.json");
