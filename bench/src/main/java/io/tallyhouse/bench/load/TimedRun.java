@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.tallyhouse.model.Futures;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** A workload from start to end: its tables and files, its timed commits and their cost, and the check. */
 public record TimedRun(
         Target target, Fleet fleet, Plan plan, Writers writers, Writers.Style style, double preparingSeconds) {
+    private static final Duration SCRAPE_LEAD = Duration.ofSeconds(2);
+
     private record Spent(long acknowledged, long generatorNanos, Map<URI, Metrics> nodes) {}
 
     public static TimedRun prepare(
@@ -38,7 +41,9 @@ public record TimedRun(
                         workload.seconds());
         // The first scrape is slow, and should not fall in the timed part.
         var _ = CompletableFuture.runAsync(target::metrics, Thread::startVirtualThread);
-        CompletableFuture<Spent> atStart = CompletableFuture.supplyAsync(this::spent, clock.at(workload.warmUpNanos()));
+        // Nor should the work of the scrape that opens it. The load is at its full rate by then.
+        long openingNanos = workload.warmUpNanos() - Math.min(SCRAPE_LEAD.toNanos(), workload.warmUpNanos() / 4);
+        CompletableFuture<Spent> atStart = CompletableFuture.supplyAsync(this::spent, clock.at(openingNanos));
         CompletableFuture<Spent> atEnd = CompletableFuture.supplyAsync(this::spent, clock.at(workload.endNanos()));
         writers.run(clock);
         Spent before = Futures.await(atStart);

@@ -3,12 +3,14 @@ package io.tallyhouse.bench.load;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -115,14 +117,15 @@ public record Usage(
                 nodes,
                 nodesAsked);
         line(out, "", "%.2f files compacted, %.2f objects collected", compactedFiles / each, collectedObjects / each);
-        atStart.due.forEach((chore, due) -> line(out, chore, "%s, then %s", due, atEnd.due.get(chore)));
+        atStart.due.forEach(
+                (chore, due) -> line(out, chore, "%s, then %s", due, Objects.requireNonNull(atEnd.due.get(chore))));
         line(out, "live files", "%,d, then %,d", atStart.liveFiles, atEnd.liveFiles);
         line(out, "snapshot rows", "%,d, then %,d", atStart.snapshots, atEnd.snapshots);
         line(out, "garbage files", "%,d, then %,d", atStart.garbageFiles, atEnd.garbageFiles);
     }
 
     @FormatMethod
-    private static void line(PrintWriter out, String label, String format, Object... values) {
+    private static void line(PrintWriter out, String label, @FormatString String format, Object... values) {
         WriterReport.line(out, label, String.format(Locale.ROOT, format, values));
     }
 

@@ -38,7 +38,7 @@ public final class CatalogPeer implements AutoCloseable {
     public CatalogPeer(LocalCluster cluster, List<ClusterStatus.Shard> shards) throws IOException {
         this(
                 NodeConfig.read(Path.of(cluster.nodes().getFirst().dir() + ".properties")),
-                Path.of(cluster.nodes().getFirst().dir()).getParent(),
+                Path.of(cluster.nodes().getFirst().dir()).resolveSibling(ID),
                 shards);
     }
 

@@ -30,7 +30,7 @@ class ScaleBenchIT {
 
         assertThat(Json.read(Files.readAllBytes(file)).at("/census/snapshots").asLong())
                 .isGreaterThanOrEqualTo(2_000);
-        assertThat(CLUSTER.admin().tenants().filter(tenant -> !tenant.deleting()))
+        assertThat(CLUSTER.admin().tenants().filter(tenant -> !tenant.state().equals("deleting")))
                 .hasSize(1);
         Run.of(scale, CLUSTER.directory(), "--node-config", config).failsWith(1, "must start empty");
     }
