@@ -106,10 +106,14 @@ partition that moves from node to node would otherwise always find the group wit
 
 Each group commits three changes of members, with two empty entries after each. From 1.5 s after the stop until the
 promotion, the group cannot do without either survivor, where before the restarted node could have stood in for one as soon
-as it was up. COST
+as it was up.
+
+On nine machines that were busy deleting 30,000 tables, we killed a node three times and started it 4 s later. Its `/health`
+passed after 7.4, 5.0 and 5.6 s, and every shard was healthy after 15.5, 12.4 and 11.6 s. So the window outlasts the start
+by 6 to 8 s. We have no such figure for the old rule, and do not know how much of it is the catching up that both need.
 
 A script that restarts the next node as soon as the last one answers could fall into that window. So a node that is asked
-to stop first waits, for up to 5 s, for a member that is on its way back.
+to stop first waits, for a member that is on its way back. We had allowed 5 s, and these runs made it 10.
 
 ### A pair that loses a disk
 

@@ -166,16 +166,23 @@ behind a standing queue each was reported unknown as soon as it was appended, an
 load average of about 20, the same command kept every promise through 22 faults and 30,915 commits. Both the code and the load had
 changed, so this does not show which mattered.
 
-## Still open: seed 41
+## Seed 41
 
-`--all --seconds 150 --seed 41` on `edf5534` fails. While one node's clock was stepped, sound queries on its worker failed; torture
-counted 8 such findings. The one whose message we read in full says that `x-amz-date` was over 15 minutes off: the worker's client signs S3
-requests by the machine's clock, not by the node's corrected one. Every other promise was kept.
+`--all --seconds 150 --seed 41` on `edf5534` failed twice over. While one node's clock was stepped, its worker signed S3 requests by the
+machine's clock, and 8 sound queries failed. With that mended, the run stalled in the drain that follows: a copy from that node timed out
+every 30 s. We suspected RocksDB's rate limiter, and [were right](wall-clock-waits.md).
 
-The client now takes the node's clock, but no judged run shows that this mends it. The next run of the same command **stalled in the
-drain that follows the clock step**, and we ended it after four minutes, with no record. A replica's copy from the node whose clock had
-stepped timed out every 30 s, again and again. The first run's drain had taken 82 s. The cause is not found. One suspect is a timed wait
-in RocksDB that goes by the wall clock, such as that of the rate limiter which [paces compactions](growing-rows.md).
+On `343a356`, each on a machine of 8 cores, with the clock library unchanged:
+
+| | faults | commits | verdict |
+|---|---|---|---|
+| `--seconds 420 --seed 5` | 28 | 18,372 | every promise kept |
+| `--seconds 300 --seed 6` | 17 | 10,953 | the same, under [the stricter rule](coming-back.md#safety-wins) |
+| `--all --seconds 150 --seed 41` | 5 | 15,527 | the same; the drain took 225 s at a load average of 70 |
+
+The attempt before it failed seeds 5 and 41 for a reason outside the nodes. Those machines give ports from 16384 on to outgoing
+connections, and one took a node's port while it was down. Scratch clusters now use lower ports. Seed 41 also failed once on 4 shared
+cores, when the removal of a node did not end within its four minutes.
 
 ## Not covered
 

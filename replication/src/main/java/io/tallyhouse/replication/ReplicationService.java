@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** One node's replicas, and its way to every group's leader. */
 public final class ReplicationService implements AutoCloseable {
     private static final Duration RESIGN_WITHIN = Duration.ofSeconds(2);
-    private static final Duration READMIT_WITHIN = Duration.ofSeconds(5);
+    private static final Duration READMIT_WITHIN = Duration.ofSeconds(10);
 
     private final Platform platform;
     private final LocalReplicas local;

@@ -94,7 +94,9 @@ public final class PairStrike {
         if (serves()) {
             world.count("pairs that served");
         } else {
-            world.require(firstIsLongGone ? fates.getLast() == Fate.DEAD : !mustServe(lags), () -> fates + " stopped the shard");
+            world.require(
+                    firstIsLongGone ? fates.getLast() == Fate.DEAD : !mustServe(lags),
+                    () -> fates + " stopped the shard");
             world.require(!cluster.stoppages(1).isEmpty(), () -> fates + " stopped the shard in silence");
             rebuild();
         }
