@@ -54,3 +54,12 @@ are fetched and parsed in turn. The client spends its time in Jackson and Iceber
 server's 870 samples for the listing, 390 write JSON and 230 test each file against the filter, although its partition had already
 decided. Within those, 150 build an Avro schema, which Iceberg's `PartitionData` does anew for each file.
 [Listing files](file-listing.md) has what we did about it.
+
+## On separate machines
+
+The seeder needed only the secret and the peers' addresses, which any node's configuration has, so the server again needed no seeding
+route. Its requests in flight followed the generator's cores: 256 changes on 8 cores. At about a dozen replicated steps of 4.5 ms for
+a create and a drop, that allows under 5,000 a second however large the cluster is. On a given cluster they now follow the nodes, which
+makes 1,008 for nine. This is arithmetic; full size has been timed only on one machine, where the whole benchmark took 11 minutes.
+
+`--seed-only` gives up one of the precautions above: later runs make new tenants, whose rows are not among the seeded ones.

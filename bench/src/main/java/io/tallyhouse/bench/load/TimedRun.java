@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A workload from start to end: its tables and files, its timed commits and their cost, and the check. */
 public record TimedRun(
@@ -73,11 +74,15 @@ public record TimedRun(
     private WriterReport.Upload upload() {
         Timings times = writers.uploadTimes();
         Workload workload = plan.workload();
-        double seconds = style.liveUploads() ? workload.endNanos() / 1e9 : preparingSeconds;
+        long timedFiles = IntStream.range(0, plan.commits())
+                .mapToObj(plan::commit)
+                .filter(commit -> commit.dueNanos() >= workload.warmUpNanos())
+                .mapToLong(Plan.Entry::files)
+                .sum();
         return new WriterReport.Upload(
                 style.liveUploads(),
                 plan.files(),
-                Math.round(plan.files() / seconds),
+                style.liveUploads() ? timedFiles / workload.seconds() : Math.round(plan.files() / preparingSeconds),
                 times.timed(),
                 style.liveUploads() ? times.windows() : List.of());
     }
