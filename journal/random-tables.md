@@ -42,6 +42,7 @@ signed zeros, 24:00:00, the undecodable bounds after a widening, the 500 of a pl
 | SQL stored `-0.0` as `0.0`, or the reverse, also in rows that an `UPDATE` only copied | DuckDB's Parquet dictionary takes the two for one value |
 | `T/files` as JSON showed null for a partition whose column was dropped, so a reader applied one partition's delete to another | the value has no type left; such files now have a `partition-key` |
 | PyIceberg missed rows, or failed, on a table partitioned by a `fixed`, and its commits were refused | Iceberg 1.12 writes and reads a length before the value, which Avro does not have |
+| A partitioned SQL write failed now and then with `Out of buffer`; one table in 700 met it, and sending the statement again worked | DuckDB caches footers by path, and statements reused their outputs' paths. Alternating two files of one size failed 4 writes of 30 |
 | Compaction left files alone for ever under an equality delete by a UUID | its type check did not take the delete file's column |
 | An infinite constant was a 400 in `T/files`, `T/plan` and the Java client | Iceberg's parser does not read what its writer writes |
 | SQL could not insert a far date under `day`, `month` or `year` | it went through microseconds |

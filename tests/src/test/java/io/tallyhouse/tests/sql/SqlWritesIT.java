@@ -49,6 +49,17 @@ class SqlWritesIT extends SqlTest {
             "MERGE INTO t USING (SELECT 'n' AS name, -5 AS id) n ON n.id = t.id WHEN NOT MATCHED THEN INSERT BY NAME",
             "DELETE FROM t");
 
+    /** These files have one size and two layouts, and several are written in a second. */
+    @Test
+    void aWriteIsNotMisledByTheFilesOfTheOneBefore() {
+        run("CREATE TABLE pairs (s TEXT, t TEXT) PARTITIONED BY (bucket(1, t))");
+        for (int pair = 0; pair < 15; pair++) {
+            run("INSERT INTO pairs VALUES ('a', 'bcdefgh')");
+            run("INSERT INTO pairs VALUES ('bcdefgh', 'a')");
+        }
+        assertThat(tenant.table(name("pairs")).head().totalRecords()).isEqualTo(30);
+    }
+
     @Test
     void changesRowsAsPlainDuckDbDoesWithOneCommitEach() {
         for (String sql : List.of(

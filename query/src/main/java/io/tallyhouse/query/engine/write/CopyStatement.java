@@ -5,6 +5,7 @@ import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -23,7 +24,9 @@ final class CopyStatement {
      * a negative zero are written a second time without. A sequence counts those, as an error would end the transaction.
      */
     static void run(Sandbox sandbox, String query, Schema schema, List<String> partitionKeys, String directory) {
-        String copy = of(query, schema, partitionKeys, directory, "");
+        // DuckDB caches footers by path, and can take a file for the one that an earlier statement wrote there.
+        String names = ", FILENAME_PATTERN '%s-{i}'".formatted(UUID.randomUUID());
+        String copy = of(query, schema, partitionKeys, directory, names);
         if (schema.columns().stream()
                 .allMatch(column -> Oddity.NEGATIVE_ZERO.in(column).isEmpty())) {
             sandbox.run(copy);
@@ -32,7 +35,8 @@ final class CopyStatement {
                         copy,
                         "SELECT CAST(%s AS VARCHAR)".formatted(NEGATIVE_ZEROS))
                 .equals("1")) {
-            sandbox.run(of(query, schema, partitionKeys, directory, ", OVERWRITE true, DICTIONARY_SIZE_LIMIT 0"));
+            sandbox.run(
+                    of(query, schema, partitionKeys, directory, names + ", OVERWRITE true, DICTIONARY_SIZE_LIMIT 0"));
         }
     }
 
