@@ -11,6 +11,7 @@ import picocli.CommandLine.Spec;
         description = "Run a benchmark, on a cluster of its own or on a given one.",
         subcommands = {
             CommitBench.class,
+            MixedBench.class,
             NoisyBench.class,
             OverloadBench.class,
             FaultsBench.class,

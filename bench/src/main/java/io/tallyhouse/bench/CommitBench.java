@@ -60,7 +60,7 @@ final class CommitBench extends Benchmark {
     @Option(
             names = "--columns",
             paramLabel = "N",
-            description = "Columns in a table, all with statistics (default: 10).")
+            description = "Columns in a table, up to 100 with statistics (default: 10).")
     int columns = 10;
 
     @Option(names = "--files", paramLabel = "N", description = "Files in a commit (default: 1).")

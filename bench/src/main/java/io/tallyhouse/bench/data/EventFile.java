@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A small file of events that follows from a few numbers, so that nothing need be kept between its upload and its
- * commit. Its rows have the ids {@code serial * rows} and up, by which they can be found again after compaction.
+ * commit. Each row has an id of its own, by which it can be found again after compaction.
  */
 public record EventFile(int serial, long timeMicros, int columns, int rows) {
     public static final String TIME_COLUMN = "event_time";
     public static final String ID_COLUMN = "event_id";
+
+    /** As in Iceberg's own writers, and as many as the catalog keeps. */
+    private static final int MAX_DESCRIBED_COLUMNS = 100;
 
     private static final String PATH_PREFIX = "/data/bench-";
     private static final String PATH_SUFFIX = ".parquet";
@@ -49,7 +52,11 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
     }
 
     public static LongStream ids(int serial, long rows) {
-        return LongStream.range(serial * rows, (serial + 1) * rows);
+        return LongStream.range(0, rows).map(row -> id(serial, row));
+    }
+
+    private static long id(int serial, long row) {
+        return row << Integer.SIZE | serial;
     }
 
     public String location(String tableLocation) {
@@ -60,7 +67,7 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
         return PlainParquet.write(this);
     }
 
-    /** Iceberg's JSON for this file, with true statistics for every column. */
+    /** Iceberg's JSON for this file, with true statistics for its first hundred columns. */
     public void describe(StringBuilder json, String tableLocation, int sizeBytes, @Nullable String receipt) {
         json.append("{\"content\":\"data\",\"file-format\":\"parquet\",\"spec-id\":0,\"file-path\":\"")
                 .append(location(tableLocation))
@@ -105,7 +112,7 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
         long mixed = (serial + 1L) * 0x9E3779B97F4A7C15L * (2L * column + 1);
         long number = switch (column) {
             case 0 -> timeMicros;
-            case 1 -> (long) serial * rows + row;
+            case 1 -> id(serial, row);
             default -> (mixed >>> 33) + row * (mixed >>> 12 & 0xFFFFF);
         };
         return ColumnKind.at(column).bytes(number);
@@ -120,14 +127,15 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
     }
 
     private void byColumn(StringBuilder json, String name, IntConsumer appendValue) {
+        int described = Math.min(columns, MAX_DESCRIBED_COLUMNS);
         json.append(",\"").append(name).append("\":{\"keys\":[1");
-        for (int column = 1; column < columns; column++) {
+        for (int column = 1; column < described; column++) {
             json.append(',').append(column + 1);
         }
         json.append("],\"values\":[");
-        for (int column = 0; column < columns; column++) {
+        for (int column = 0; column < described; column++) {
             appendValue.accept(column);
-            json.append(column + 1 < columns ? ',' : ']');
+            json.append(column + 1 < described ? ',' : ']');
         }
         json.append('}');
     }

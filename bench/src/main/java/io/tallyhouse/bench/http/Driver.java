@@ -37,6 +37,7 @@ public final class Driver implements AutoCloseable {
     /** A request that has waited this long, for a connection or for its reply, is given up. */
     public static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int CONNECTIONS_PER_NODE = 512;
 
     private final int threads;
@@ -46,14 +47,23 @@ public final class Driver implements AutoCloseable {
     private final SSLContext trust;
     private final Duration longestQueueing;
 
-    /** For timed requests to both ports of that many nodes. */
-    public Driver(SSLContext trust, int nodes) {
-        this(
-                trust,
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4),
-                Scheduling.PROMPT,
-                PATIENCE,
-                affordableConnections(2 * nodes));
+    /** For timed requests to both ports of that many nodes, with which it shares this machine. */
+    public static Driver besideNodes(SSLContext trust, int nodes) {
+        return timed(trust, CORES / 8, affordableConnections(nodes, 0.5));
+    }
+
+    /** The same where the generator may have the machine to itself, and can spend cores on sending bursts quickly. */
+    public static Driver apartFromNodes(SSLContext trust, int nodes) {
+        return timed(trust, CORES / 2, affordableConnections(nodes, 0.5));
+    }
+
+    /** For a few more timed requests, which should not queue in the generator behind the main load's bursts. */
+    public static Driver secondary(SSLContext trust, int nodes) {
+        return timed(trust, 1, affordableConnections(nodes, 0.25));
+    }
+
+    private static Driver timed(SSLContext trust, int threads, int connectionsPerNode) {
+        return new Driver(trust, Math.clamp(threads, 1, 4), Scheduling.PROMPT, PATIENCE, connectionsPerNode);
     }
 
     /** @param longestQueueing a request that has had no connection for this long is not sent */
@@ -84,10 +94,10 @@ public final class Driver implements AutoCloseable {
     }
 
     /** Overload opens every connection that is allowed, and a process with no descriptor left cannot even report. */
-    private static int affordableConnections(int ports) {
+    private static int affordableConnections(int nodes, double shareOfDescriptors) {
         UnixOperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
         long free = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
-        return Math.clamp(free / 2 / ports, 1, CONNECTIONS_PER_NODE);
+        return Math.clamp((long) (free * shareOfDescriptors) / (2L * nodes), 1, CONNECTIONS_PER_NODE);
     }
 
     private List<Lane> openLanes(URI node) {

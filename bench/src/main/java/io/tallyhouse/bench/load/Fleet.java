@@ -8,6 +8,7 @@ import io.tallyhouse.model.TableId;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
@@ -30,6 +31,11 @@ public record Fleet(List<Tenant> tenants, List<Member> tables) {
     }
 
     public static Fleet create(Target target, Workload workload, Map<String, String> tableProperties) {
+        return create(target, workload, tableProperties, workload::columnsOf);
+    }
+
+    public static Fleet create(
+            Target target, Workload workload, Map<String, String> tableProperties, IntUnaryOperator columnsOf) {
         List<Tenant> tenants =
                 Parallel.map("Creating tenants", workload.tenants(), Parallel.callers(), target.progress(), _ -> {
                     Tenant tenant = target.createTenant();
@@ -45,7 +51,10 @@ public record Fleet(List<Tenant> tenants, List<Member> tables) {
                         Parallel.callers(),
                         target.progress(),
                         index -> createTable(
-                                tenants.get(owners[index]), "t" + index, workload.columnsOf(index), tableProperties)));
+                                tenants.get(owners[index]),
+                                "t" + index,
+                                columnsOf.applyAsInt(index),
+                                tableProperties)));
     }
 
     private static Member createTable(Tenant tenant, String name, int columns, Map<String, String> properties) {

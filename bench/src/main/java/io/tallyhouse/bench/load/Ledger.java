@@ -20,7 +20,7 @@ public final class Ledger {
 
     /** One kind of miss. */
     public record Trouble(long count, String example) {
-        Trouble plus(Trouble other) {
+        public Trouble plus(Trouble other) {
             return new Trouble(count + other.count, example);
         }
     }
@@ -47,8 +47,13 @@ public final class Ledger {
         return snapshotIds[commit] == UNKNOWN;
     }
 
-    /** Its outcome was unknown, and its request key had expired when it was resent. */
-    boolean isForgotten(int commit) {
+    /** For a commit of unknown outcome that will not be resent. */
+    public void giveUp(int commit) {
+        snapshotIds[commit] = FORGOTTEN;
+    }
+
+    /** Its outcome is unknown for good: it was given up, or its request key had expired when it was resent. */
+    public boolean isForgotten(int commit) {
         return snapshotIds[commit] == FORGOTTEN;
     }
 

@@ -17,8 +17,13 @@ public final class Plan {
     private static final Instant FIRST_DAY = Instant.parse("2027-01-01T00:00:00Z");
     private static final double FIRST_RATE_SHARE = 0.05;
 
-    /** Its files have the serials from {@code firstFile}. */
+    /** Its files have the serials from {@code firstFile}. One that is due before 0 is history, landed beforehand. */
     public record Entry(long dueNanos, int table, int firstFile, int files) {}
+
+    /** Always gives the same file for the same arguments. */
+    public interface Contents {
+        EventFile file(Entry commit, int ordinal);
+    }
 
     private record CatchUp(double nanos, int table) {}
 
@@ -26,6 +31,7 @@ public final class Plan {
     private final List<Entry> commits = new ArrayList<>();
     private final int firstFile;
     private final int firstDay;
+    private final Contents contents;
     private int files;
 
     public Plan(Workload workload) {
@@ -41,10 +47,21 @@ public final class Plan {
         this(whole, part, staggerSeconds, 0, 0);
     }
 
+    /** Commits of the caller's own making, in the order in which they are due, with files numbered from 0. */
+    public Plan(Workload workload, List<Entry> entries, Contents contents) {
+        this.workload = workload;
+        this.firstFile = 0;
+        this.firstDay = 0;
+        this.contents = contents;
+        commits.addAll(entries);
+        files = entries.stream().mapToInt(Entry::files).sum();
+    }
+
     private Plan(Workload whole, Part part, int staggerSeconds, int firstFile, int firstDay) {
         this.workload = whole.shareOf(part);
         this.firstFile = firstFile;
         this.firstDay = firstDay;
+        this.contents = this::uniformFile;
         Zipf tables = new Zipf(whole.tables(), whole.skew());
         double[] startNanos = new double[whole.tables()];
         Queue<CatchUp> catchUps =
@@ -111,6 +128,11 @@ public final class Plan {
         return commits.size();
     }
 
+    /** How many commits, at the start, are history. */
+    public int history() {
+        return (int) commits.stream().takeWhile(commit -> commit.dueNanos() < 0).count();
+    }
+
     public int files() {
         return files;
     }
@@ -120,6 +142,10 @@ public final class Plan {
     }
 
     public EventFile file(Entry commit, int ordinal) {
+        return contents.file(commit, ordinal);
+    }
+
+    private EventFile uniformFile(Entry commit, int ordinal) {
         long dayMicros = TimeUnit.DAYS.toMicros(1);
         double days = commit.dueNanos() / 1e9 / workload.daySeconds();
         return new EventFile(

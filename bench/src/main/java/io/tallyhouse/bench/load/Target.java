@@ -64,7 +64,7 @@ public final class Target implements AutoCloseable {
     }
 
     public static Target given(List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress) {
-        return new Target(urls, trust, new Driver(trust, urls.size()), adminToken, progress, null);
+        return new Target(urls, trust, Driver.apartFromNodes(trust, urls.size()), adminToken, progress, null);
     }
 
     /** The same cluster, for timed requests through another driver, which it closes. */
@@ -78,7 +78,7 @@ public final class Target implements AutoCloseable {
         return new Target(
                 cluster.urls(),
                 trust,
-                new Driver(trust, cluster.urls().size()),
+                Driver.besideNodes(trust, cluster.urls().size()),
                 cluster.nodes().adminToken(),
                 progress,
                 cluster);

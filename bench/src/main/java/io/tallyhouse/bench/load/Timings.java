@@ -56,6 +56,11 @@ public final class Timings {
         return of(commit -> commit.dueNanos() >= fromNanos && commit.dueNanos() < toNanos);
     }
 
+    /** Negative for a miss. */
+    public long nanos(int commit) {
+        return nanos[commit];
+    }
+
     /** On the run's clock. */
     long lastSuccessNanos() {
         return IntStream.range(0, nanos.length)

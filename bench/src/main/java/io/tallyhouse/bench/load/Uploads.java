@@ -1,21 +1,17 @@
 package io.tallyhouse.bench.load;
 
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.http.Driver;
-import io.tallyhouse.bench.http.RawRequest;
+import io.tallyhouse.bench.http.ObjectCall;
 import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.client.Table;
-import io.tallyhouse.client.storage.Storage;
-import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a plan's files in the store, signed with their tables' vended credentials. */
@@ -52,21 +48,12 @@ final class Uploads {
         Arrays.fill(receipts, from, from + commit.files(), null);
     }
 
-    /** One attempt. It builds and signs on the calling thread, which should not be one of the driver's. */
-    CompletableFuture<Reply> start(Table table, EventFile file) {
+    /** Builds and signs on the calling thread. What it returns makes one attempt. */
+    Supplier<CompletableFuture<Reply>> prepare(Table table, EventFile file) {
         byte[] content = file.parquet();
         sizeBytes[file.serial() - firstFile] = content.length;
-        StorageKeys keys = table.storage().keys();
-        URI endpoint = keys.endpoints()
-                .get(ThreadLocalRandom.current().nextInt(keys.endpoints().size()));
-        String path = file.location(table.location()).substring("s3:/".length());
-        RawRequest request = new RawRequest("PUT", path);
-        keys.sign(
-                        "PUT",
-                        URI.create(endpoint + path),
-                        Storage.checksumHeader(Hashing.crc32c().hashBytes(content)))
-                .forEach((name, values) -> request.header(name, values.getFirst()));
-        return driver.send(endpoint, () -> request.body(content)).thenApply(reply -> {
+        ObjectCall put = ObjectCall.put(table.storage().keys(), file.location(table.location()), content);
+        return () -> put.send(driver).thenApply(reply -> {
             if (keepsReceipts) {
                 receipts[file.serial() - firstFile] = reply.receipt();
             }
@@ -76,7 +63,7 @@ final class Uploads {
 
     void putOrFail(Table table, EventFile file) {
         for (int attempt = 1; ; attempt++) {
-            Reply reply = Futures.await(start(table, file));
+            Reply reply = Futures.await(prepare(table, file).get());
             if (reply.isSuccess()) {
                 return;
             }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Runs a plan in an open loop: each commit starts when it is due, however many are still waiting for an answer. */
@@ -36,6 +37,7 @@ public final class Writers {
     private final Style style;
     private final Uploads uploads;
     private final Commits commits;
+    private final Lookahead<List<Supplier<CompletableFuture<Reply>>>> readyUploads;
     private final Ledger ledger;
     private final Timings commitTimes;
     private final Timings uploadTimes;
@@ -51,40 +53,60 @@ public final class Writers {
         this.style = style;
         this.uploads = new Uploads(target.driver(), plan, style.withReceipts());
         this.commits = new Commits(target, fleet, plan, uploads, style.viaAnyNode());
+        this.readyUploads = new Lookahead<>(plan, this::prepareUploads);
         this.ledger = new Ledger(plan.commits());
         this.commitTimes = new Timings(plan);
         this.uploadTimes = new Timings(plan);
         this.writeTimes = new Timings(plan);
         this.lateness = new Timings(plan);
-        this.unfinished = new CountDownLatch(plan.commits());
+        this.unfinished = new CountDownLatch(plan.commits() - plan.history());
     }
 
-    /** Uploads every file as fast as the store takes them, unless uploads are live. */
+    /** Lands the plan's history. Unless uploads are live, it then uploads every file as fast as the store takes them. */
     public void prepare() {
+        int history = plan.history();
+        if (history > 0) {
+            Parallel.forEach("Writing tables' histories", history, 2 * Parallel.callers(), target.progress(), index -> {
+                upload(index);
+                land(index);
+                uploads.forgetReceipts(plan.commit(index));
+            });
+        }
         if (style.liveUploads() || plan.files() == 0) {
             return;
         }
         Parallel.forEach(
-                "Uploading the files of commits", plan.commits(), 2 * Parallel.callers(), target.progress(), index -> {
-                    Plan.Entry commit = plan.commit(index);
-                    long startNanos = System.nanoTime();
-                    for (int ordinal = 0; ordinal < commit.files(); ordinal++) {
-                        uploads.putOrFail(table(commit), plan.file(commit, ordinal));
-                    }
-                    uploadTimes.record(index, true, startNanos);
-                });
+                "Uploading the files of commits",
+                plan.commits() - history,
+                2 * Parallel.callers(),
+                target.progress(),
+                at -> upload(history + at));
+    }
+
+    private void upload(int index) {
+        Plan.Entry commit = plan.commit(index);
+        long startNanos = System.nanoTime();
+        for (int ordinal = 0; ordinal < commit.files(); ordinal++) {
+            uploads.putOrFail(table(commit), plan.file(commit, ordinal));
+        }
+        uploadTimes.record(index, true, startNanos);
     }
 
     /** Call on a platform thread. Returns when every commit has an answer, or has been given up. */
     public void run(RunClock clock) throws InterruptedException {
-        for (int index = 0; index < plan.commits(); index++) {
-            long dueNanos = clock.awaitUnlessPast(plan.commit(index).dueNanos());
-            if (failure.get() != null) {
-                unfinished.countDown();
-                continue;
+        try (readyUploads) {
+            for (int index = plan.history(); index < plan.commits(); index++) {
+                if (failure.get() != null) {
+                    unfinished.countDown();
+                    continue;
+                }
+                if (style.liveUploads()) {
+                    readyUploads.approach(plan.commit(index).dueNanos());
+                }
+                long dueNanos = clock.awaitUnlessPast(plan.commit(index).dueNanos());
+                start(index, dueNanos, clock);
+                lateness.record(index, true, dueNanos);
             }
-            start(index, dueNanos, clock);
-            lateness.record(index, true, dueNanos);
         }
         unfinished.await();
         if (failure.get() != null) {
@@ -95,13 +117,15 @@ public final class Writers {
 
     /** In place of {@link #run}, to build up a catalog: lands every commit, as fast as the cluster takes them. */
     public void fill(int atOnce) {
-        Parallel.forEach("Committing", plan.commits(), atOnce, target.progress(), index -> {
-            Instant now = Instant.now();
-            Reply reply = insist(index, now.toEpochMilli(), now.plus(RESEND_LIMIT));
-            if (!reply.isSuccess()) {
-                throw Failure.UNAVAILABLE.because("a commit kept failing: " + reply.kind() + " " + reply.text());
-            }
-        });
+        Parallel.forEach("Committing", plan.commits(), atOnce, target.progress(), this::land);
+    }
+
+    private void land(int index) {
+        Instant now = Instant.now();
+        Reply reply = insist(index, now.toEpochMilli(), now.plus(RESEND_LIMIT));
+        if (!reply.isSuccess()) {
+            throw Failure.UNAVAILABLE.because("a commit kept failing: " + reply.kind() + " " + reply.text());
+        }
     }
 
     public Ledger ledger() {
@@ -139,11 +163,16 @@ public final class Writers {
         });
     }
 
-    private void uploadAndCommit(int index, long dueNanos, RunClock clock) {
+    private List<Supplier<CompletableFuture<Reply>>> prepareUploads(int index) {
         Plan.Entry commit = plan.commit(index);
-        List<CompletableFuture<Reply>> started = IntStream.range(0, commit.files())
-                .mapToObj(ordinal -> uploads.start(table(commit), plan.file(commit, ordinal)))
+        return IntStream.range(0, commit.files())
+                .mapToObj(ordinal -> uploads.prepare(table(commit), plan.file(commit, ordinal)))
                 .toList();
+    }
+
+    private void uploadAndCommit(int index, long dueNanos, RunClock clock) {
+        List<CompletableFuture<Reply>> started =
+                readyUploads.take(index).stream().map(Supplier::get).toList();
         Optional<Reply> failed = started.stream()
                 .map(Futures::await)
                 .filter(reply -> !reply.isSuccess())

@@ -1,0 +1,56 @@
+package io.tallyhouse.bench.mixed;
+
+import com.google.common.base.Preconditions;
+import io.tallyhouse.bench.load.Workload;
+
+/**
+ * The size of a mixed load. Every part of it follows from the rate.
+ *
+ * @param rate native commits a second, after the warm-up
+ * @param staggerSeconds if not 0, tables start over that long
+ * @param historyEvery one table in this many starts with months of partitions
+ */
+public record Mix(int rate, int seconds, int warmUpSeconds, int staggerSeconds, int historyEvery, long seed) {
+    static final int TICK_MS = 1000;
+
+    private static final int FEWEST_TABLES = 32;
+    private static final int MAX_TENANTS = 4000;
+    private static final double SKEW = 0.8;
+
+    public Mix {
+        Preconditions.checkArgument(historyEvery > 0, "--history-every must be positive");
+    }
+
+    /** As a report describes it. */
+    public Workload workload() {
+        return workload(tables(), TICK_MS);
+    }
+
+    /** Those of the native writers. */
+    int tables() {
+        return Math.clamp(3L * rate, FEWEST_TABLES, Integer.MAX_VALUE / 2);
+    }
+
+    /** Each takes an append about every 10 s. They have no native writers, beside which it could not land. */
+    int engineTables() {
+        return Math.max(FEWEST_TABLES, tables() / 10);
+    }
+
+    Workload workload(int tableCount, int tickMs) {
+        return new Workload(
+                rate,
+                seconds,
+                warmUpSeconds,
+                Math.min(tables() / 8, MAX_TENANTS),
+                tableCount,
+                SKEW,
+                Shapes.FEWEST_COLUMNS,
+                Shapes.MOST_COLUMNS,
+                1,
+                Scheduler.BACKFILL_SHARE,
+                1,
+                tickMs,
+                86_400,
+                seed);
+    }
+}

@@ -1,0 +1,47 @@
+package io.tallyhouse.bench.mixed;
+
+import io.tallyhouse.bench.http.Reply;
+import io.tallyhouse.bench.load.Latency;
+import io.tallyhouse.bench.load.Ledger;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The times, misses and wrong answers of all requests but the native writers'. */
+final class Tally {
+    private final Map<Kind, Queue<Long>> nanos = new ConcurrentHashMap<>();
+    private final Map<String, Ledger.Trouble> misses = new ConcurrentHashMap<>();
+    private final Queue<String> problems = new ConcurrentLinkedQueue<>();
+
+    /** A negative time is a miss. */
+    void record(Kind kind, long timeNanos) {
+        timesOf(kind).add(timeNanos);
+    }
+
+    void countMiss(Kind kind, Reply reply) {
+        misses.merge(kind.key() + ": " + reply.kind(), new Ledger.Trouble(1, reply.text()), Ledger.Trouble::plus);
+    }
+
+    void wrong(String problem) {
+        problems.add(problem);
+    }
+
+    Latency latency(Kind kind) {
+        return Latency.of(timesOf(kind).stream().mapToLong(Long::longValue));
+    }
+
+    Map<String, Ledger.Trouble> misses() {
+        return new TreeMap<>(misses);
+    }
+
+    List<String> problems() {
+        return List.copyOf(problems);
+    }
+
+    private Queue<Long> timesOf(Kind kind) {
+        return nanos.computeIfAbsent(kind, _ -> new ConcurrentLinkedQueue<>());
+    }
+}

@@ -1,0 +1,44 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.http.Json;
+import io.tallyhouse.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class MixedBenchIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3);
+
+    @Test
+    void sendsEveryKindOfRequestAndChecksTheAnswers(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+        Path merged = directory.resolve("merged.json");
+
+        // A load so short has every kind only by its seed.
+        Run.of(
+                        "bench mixed --rate 50 --seconds 12 --warm-up 0 --history-every 50 --seed 280 --dir",
+                        CLUSTER.directory(),
+                        "--json",
+                        file)
+                .lines();
+        Run.of("bench merge", file, "--json", merged).lines();
+
+        JsonNode report = Json.read(Files.readAllBytes(file));
+        assertThat(report.at("/check/passed").asBoolean()).isTrue();
+        assertThat(report.path("kinds").properties())
+                .isNotEmpty()
+                .allSatisfy(kind -> assertThat(kind.getValue().path("count").asLong())
+                        .as(kind.getKey())
+                        .isGreaterThan(kind.getValue().path("misses").asLong()));
+        assertThat(report.path("reads-checked").asLong()).isGreaterThan(30);
+        assertThat(report.at("/usage/cpu-micros").asLong()).isPositive();
+        assertThat(Json.read(Files.readAllBytes(merged)).path("kinds")).isEqualTo(report.path("kinds"));
+    }
+}
