@@ -6,6 +6,7 @@ import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Leaders;
 import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.RequestException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.util.List;
@@ -78,10 +79,15 @@ final class Swaps {
     }
 
     private static List<String> problems(Tenant tenant, Names expected) {
-        Set<String> found = tenant.tables(expected.namespace())
-                .map(TableIdentifier::name)
-                .filter(name -> name.startsWith(PREFIX))
-                .collect(Collectors.toSet());
+        Set<String> found;
+        try {
+            found = tenant.tables(expected.namespace())
+                    .map(TableIdentifier::name)
+                    .filter(name -> name.startsWith(PREFIX))
+                    .collect(Collectors.toSet());
+        } catch (RequestException unlisted) {
+            return List.of(tenant.name() + ": its tables could not be listed: " + unlisted);
+        }
         return Sets.difference(Sets.symmetricDifference(found, expected.present()), expected.inDoubt()).stream()
                 .map(name -> "%s: the table %s %s"
                         .formatted(tenant.name(), name, found.contains(name) ? "should not exist" : "is missing"))
