@@ -74,17 +74,23 @@ public record TimedRun(
     private WriterReport.Upload upload() {
         Timings times = writers.uploadTimes();
         Workload workload = plan.workload();
-        long timedFiles = IntStream.range(0, plan.commits())
-                .mapToObj(plan::commit)
-                .filter(commit -> commit.dueNanos() >= workload.warmUpNanos())
-                .mapToLong(Plan.Entry::files)
-                .sum();
+        long files = filesDueFrom(0);
         return new WriterReport.Upload(
                 style.liveUploads(),
-                plan.files(),
-                style.liveUploads() ? timedFiles / workload.seconds() : Math.round(plan.files() / preparingSeconds),
+                files,
+                style.liveUploads()
+                        ? filesDueFrom(workload.warmUpNanos()) / workload.seconds()
+                        : Math.round(files / preparingSeconds),
                 times.timed(),
                 style.liveUploads() ? times.windows() : List.of());
+    }
+
+    private long filesDueFrom(long runNanos) {
+        return IntStream.range(0, plan.commits())
+                .mapToObj(plan::commit)
+                .filter(commit -> commit.dueNanos() >= runNanos)
+                .mapToLong(Plan.Entry::files)
+                .sum();
     }
 
     private Spent spent() {
