@@ -113,7 +113,8 @@ that has everything, some, nothing, or nothing and is out. It says for each whet
 The two cases that it leaves out are the exception that leaves no evidence. `AbsenceTest` scripts the pacts.
 `FaultsUnderLoadTest` gained storms in which faults overlap.
 
-PLANTED
+Twelve seeds of the storms passed. We planted one bug, callers that ignore pacts, and `AbsenceTest` caught it. Torture's
+seed 6 passed the emptied disk and the power cut four seconds later with no operator.
 
 The protocol is not in the deterministic simulation, and the nodes of these tests stop cleanly, so the order of its
 syncs rests on reasoning and on torture.

@@ -85,7 +85,7 @@ class CostTest extends ThreeNodeTest {
         putMany("a", "other/", 500);
         List<StoredObject> objects = putMany("a", "table/", 500);
         cluster.awaitRepaired();
-        cluster.refuse((_, request) -> !request.hasFeed() && !sent.add(request));
+        cluster.refuse((_, request) -> !request.hasFeed() && !request.hasRollCall() && !sent.add(request));
 
         List<StoredObject> page =
                 cluster.via("a").list("table/", objects.get(99).key(), 10);
