@@ -54,6 +54,7 @@ class MovesTest {
 
     @Test
     void aDeadNodesOnlyWitnessPassesOnWhatTheThirdMissed() throws IOException {
+        cluster.keepNobodyOut();
         cluster.stop("b");
         putSome("missed");
         cluster.stop("c");

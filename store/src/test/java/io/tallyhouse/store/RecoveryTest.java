@@ -81,7 +81,7 @@ class RecoveryTest extends ThreeNodeTest {
 
     @Test
     void anOperatorCanVouchForARebootedDiskButNotForAnEmptyOne() throws IOException {
-        keepNobodyOut();
+        cluster.keepNobodyOut();
         cluster.stop("c");
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
         cluster.powerOff("b");
@@ -101,7 +101,7 @@ class RecoveryTest extends ThreeNodeTest {
 
     @Test
     void aRebootOfAllNodesWithOneDiskEmptyWaitsForAnOperatorAndLosesNothing() throws IOException {
-        keepNobodyOut();
+        cluster.keepNobodyOut();
         List<StoredObject> objects = new ArrayList<>(putMany("a", "first/", 1_500));
         cluster.stop("c");
         objects.addAll(putMany("a", "second/", 100));

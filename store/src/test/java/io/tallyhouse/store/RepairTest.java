@@ -71,6 +71,7 @@ class RepairTest extends ThreeNodeTest {
 
     @Test
     void aNodeIsRepairedFromOnePartnerWhileTheOtherIsDead() throws IOException {
+        cluster.keepNobodyOut();
         cluster.stop("c");
         List<StoredObject> missed = putMany("a", "missed/", 100);
         cluster.stop("b");

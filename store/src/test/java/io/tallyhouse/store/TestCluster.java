@@ -280,6 +280,13 @@ final class TestCluster implements AutoCloseable {
         eventually(() -> assertThat(service(node).isCaughtUp()).isTrue());
     }
 
+    /** Restarts the holders so that none records a silent node as out, as if the next fault came too soon for that. */
+    void keepNobodyOut() {
+        settings.put(StoreSettings.ABSENCE.key(), "3600000");
+        holders.forEach(this::restart);
+        holders.forEach(this::awaitCaughtUp);
+    }
+
     /** Waits until each of these has recorded that a node is out, and has exchanged its feed. */
     void awaitPact(String... survivors) {
         for (String node : survivors) {

@@ -63,13 +63,6 @@ abstract class ThreeNodeTest {
         }
     }
 
-    /** Restarts the holders so that none records a silent node as out, as if the next fault came too soon for that. */
-    void keepNobodyOut() {
-        cluster.settings.put(StoreSettings.ABSENCE.key(), "3600000");
-        cluster.holders.forEach(cluster::restart);
-        cluster.holders.forEach(cluster::awaitCaughtUp);
-    }
-
     /** Restarts the holders so that each runs its background jobs once and then not again. */
     void stopMaintenance() {
         cluster.holders.forEach(node -> cluster.restartWith(node, StoreSettings.MAINTENANCE_INTERVAL, 3_600_000));

@@ -74,6 +74,7 @@ class WriteOnceTest extends ThreeNodeTest {
     @ParameterizedTest
     @ValueSource(ints = {SMALL, LARGE})
     void aCheckThatFindsOneCopyMakesASecond(int size) throws IOException {
+        cluster.keepNobodyOut();
         stopMaintenance();
         leaveOneCopy("a", bytes(1, size));
         cluster.stop("c");
@@ -112,6 +113,7 @@ class WriteOnceTest extends ThreeNodeTest {
 
     @Test
     void aProposalThatArrivesAfterThePurgeAndARestartRevivesNothing() {
+        cluster.keepNobodyOut();
         CompletableFuture<Void> late = new CompletableFuture<>();
         cluster.intercept((from, to, request) -> from.equals(CLIENT) && to.equals("c") && request.hasAccept()
                 ? late
