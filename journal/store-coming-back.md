@@ -113,8 +113,12 @@ that has everything, some, nothing, or nothing and is out. It says for each whet
 The two cases that it leaves out are the exception that leaves no evidence. `AbsenceTest` scripts the pacts.
 `FaultsUnderLoadTest` gained storms in which faults overlap.
 
-Twelve seeds of the storms passed. We planted one bug, callers that ignore pacts, and `AbsenceTest` caught it. Torture's
-seed 6 passed the emptied disk and the power cut four seconds later with no operator.
+Twelve seeds of the storms passed. We planted one bug, callers that ignore pacts, and `AbsenceTest` caught it.
+
+Torture's seed 6 ran twice on three cores of a machine at a load average near 100. In 300 s it kept every promise, but
+struck only 7 faults, none of them an emptied disk. In 900 s it struck 16, and came through the emptied disk and the power
+cut four seconds later with no operator and a clean audit. That run failed all the same: one restore had no answer in
+six minutes, while shards elected leader after leader, as [once before](torture.md#seed-6-on-an-overloaded-machine).
 
 The protocol is not in the deterministic simulation, and the nodes of these tests stop cleanly, so the order of its
 syncs rests on reasoning and on torture.
