@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Commit;
+import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.random.model.Column;
 import io.tallyhouse.tests.random.model.EqualityDelete;
 import io.tallyhouse.tests.random.model.Field;
@@ -13,7 +14,6 @@ import io.tallyhouse.tests.random.model.Row;
 import io.tallyhouse.tests.random.subject.Listing;
 import io.tallyhouse.tests.random.subject.StoredFile;
 import io.tallyhouse.tests.random.subject.Subject;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ record Compaction(Subject subject) {
         files.commit("delete", before, List.of(files.equalities(DeleteFiles.Place.EVERYWHERE, NO_ROW)));
         subject.table().updateProperties(update -> update.remove(ENABLED));
         await("compaction applies and removes every delete file")
-                .atMost(Duration.ofSeconds(40))
+                .atMost(TestCluster.PATIENCE)
                 .pollInSameThread()
                 .dontCatchUncaughtExceptions()
                 .until(() -> subject.list(Filter.ALL).deletes().size(), left -> left == 0);
