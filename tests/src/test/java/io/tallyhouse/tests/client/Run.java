@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One use of the command line, in this process. */
-record Run(int exitCode, String out, String err) {
+public record Run(int exitCode, String out, String err) {
     static Run of(List<String> arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
@@ -24,7 +24,7 @@ record Run(int exitCode, String out, String err) {
     }
 
     /** Splits at spaces, so an argument that may have one goes in {@code more}. */
-    static Run of(String words, Object... more) {
+    public static Run of(String words, Object... more) {
         return of(Stream.concat(Stream.of(words.split(" ")), Stream.of(more).map(Object::toString))
                 .toList());
     }

@@ -68,7 +68,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     }
 
     public TestCluster withHeap(String size) {
-        jvmOptions.addAll(List.of("-Xms" + size, "-Xmx" + size));
+        return withJvmOptions("-Xms" + size, "-Xmx" + size);
+    }
+
+    public TestCluster withJvmOptions(String... options) {
+        jvmOptions.addAll(List.of(options));
         return this;
     }
 
@@ -164,17 +168,38 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         await().atMost(PATIENCE).pollDelay(Duration.ZERO).until(admin()::cluster, TestCluster::isSettled);
     }
 
-    @Override
-    public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
-        owner = context;
-        failed = true;
-        String name = context.getRequiredTestClass().getSimpleName()
-                + context.getTestMethod().map(Method::getName).map("."::concat).orElse("");
+    /** For a cluster that is in no {@code @RegisterExtension} field, with {@link #close}. */
+    public void start(String name) throws IOException, InterruptedException {
         directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), name + "-")
                 .toAbsolutePath();
         cluster = LocalCluster.startTemporary(directory, size, settings, jvmOptions);
         nodes = cluster.nodes().stream().map(this::testNode).toList();
         restartAndSettle();
+    }
+
+    public void close(boolean keepLogs) throws IOException {
+        if (cluster == null) {
+            return;
+        }
+        clients.values().forEach(Tallyhouse::close);
+        nodes.forEach(TestNode::kill);
+        cluster.close();
+        if (keepLogs) {
+            System.err.println("The nodes' logs are in " + directory);
+            for (TestNode node : nodes) {
+                node.wipeDisk();
+            }
+        } else {
+            TestNode.delete(directory);
+        }
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+        owner = context;
+        failed = true;
+        start(context.getRequiredTestClass().getSimpleName()
+                + context.getTestMethod().map(Method::getName).map("."::concat).orElse(""));
         failed = false;
     }
 
@@ -193,19 +218,8 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     @Override
     public void afterAll(ExtensionContext context) throws IOException {
-        if (context != owner || cluster == null) {
-            return;
-        }
-        clients.values().forEach(Tallyhouse::close);
-        nodes.forEach(TestNode::kill);
-        cluster.close();
-        if (failed || context.getExecutionException().isPresent()) {
-            System.err.println("The nodes' logs are in " + directory);
-            for (TestNode node : nodes) {
-                node.wipeDisk();
-            }
-        } else {
-            TestNode.delete(directory);
+        if (context == owner) {
+            close(failed || context.getExecutionException().isPresent());
         }
     }
 

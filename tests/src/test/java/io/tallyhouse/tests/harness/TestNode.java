@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
@@ -33,6 +34,10 @@ public final class TestNode {
 
     public URI s3Url() {
         return entry.s3Url();
+    }
+
+    public int peerPort() throws IOException {
+        return NodeConfig.read(beside(".properties")).peerListenAddress().getPort();
     }
 
     public Path disk() {
@@ -107,7 +112,7 @@ public final class TestNode {
     public void saveDisk() throws IOException {
         assertDown();
         delete(beside(".saved"));
-        run("cp", "-Rp", disk().toString(), beside(".saved").toString());
+        copy(disk(), beside(".saved"));
     }
 
     public void rollBackDisk() throws IOException {
@@ -124,7 +129,11 @@ public final class TestNode {
         return id();
     }
 
-    static void delete(Path tree) throws IOException {
+    public static void copy(Path tree, Path to) throws IOException {
+        run("cp", "-Rp", tree.toString(), to.toString());
+    }
+
+    public static void delete(Path tree) throws IOException {
         if (Files.exists(tree)) {
             MoreFiles.deleteRecursively(tree, RecursiveDeleteOption.ALLOW_INSECURE);
         }
