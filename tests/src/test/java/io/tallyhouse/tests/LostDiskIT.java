@@ -94,13 +94,14 @@ class LostDiskIT {
     }
 
     @Test
-    void afterARebootWithAPeerGoneForGoodItServesOnlyOnAnOperatorsWord() throws Exception {
+    void afterARebootJustAsAPeerDiesForGoodItServesOnlyOnAnOperatorsWord() throws Exception {
         TestNode rebooted = cluster.node("node2");
         TenantCredentials tenant = cluster.newTenant();
         Table early = Events.create(cluster.client().tenant(tenant), "events");
         try (Load load = new Load(cluster)) {
+            // Paused first, so that it cannot record that the dead one is out.
+            rebooted.pause();
             cluster.node("node1").kill();
-            load.awaitCommits(5);
             rebooted.powerOff();
             rebooted.start();
             rebooted.awaitListening();

@@ -57,6 +57,13 @@ final class Images {
         }
     }
 
+    /** As an operator would, who knows nothing of the marks. */
+    void putNewestBack(Case.Struck struck) throws IOException {
+        Path part = node.disk().resolve(struck.directory);
+        TestNode.delete(part);
+        TestNode.copy(newest.resolve(struck.directory), part);
+    }
+
     void delete() throws IOException {
         TestNode.delete(old);
         TestNode.delete(newest);

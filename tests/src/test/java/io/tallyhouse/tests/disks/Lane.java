@@ -8,6 +8,7 @@ import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,10 @@ final class Lane {
             images.get(node).restore(struck.fates().get(node), struck.struck());
         }
         try {
-            new Trial(cluster, struck, token).run(tableOfShard.values(), dropped);
+            new Trial(cluster, struck.toString(), struck, token).run(tableOfShard.values(), dropped);
+            if (struck.needsTheNewestDisks()) {
+                putNewestBack(struck);
+            }
         } finally {
             killAll();
         }
@@ -84,6 +88,15 @@ final class Lane {
             image.delete();
         }
         cluster.close(keepLogs);
+    }
+
+    private void putNewestBack(Case struck) throws Exception {
+        for (int node = 0; node < 2; node++) {
+            cluster.nodes().get(node).kill();
+            images.get(node).putNewestBack(struck.struck());
+        }
+        Case cured = new Case(Collections.nCopies(3, Fate.INTACT), struck.third(), struck.struck());
+        new Trial(cluster, struck + ", put back", cured, token).run(tableOfShard.values(), dropped);
     }
 
     private void loseThird() throws InterruptedException {

@@ -35,6 +35,7 @@ final class Trial {
     }
 
     private final TestCluster cluster;
+    private final String name;
     private final Case struck;
     private final String token;
     private final Queue<String> record = new ConcurrentLinkedQueue<>();
@@ -42,14 +43,15 @@ final class Trial {
     private final List<Future<?>> ofCatalog = new ArrayList<>();
     private final List<Future<?>> all = new ArrayList<>();
 
-    Trial(TestCluster cluster, Case struck, String token) {
+    Trial(TestCluster cluster, String name, Case struck, String token) {
         this.cluster = cluster;
+        this.name = name;
         this.struck = struck;
         this.token = token;
     }
 
     void run(Collection<Ledger> tables, Ledger dropped) throws IOException, InterruptedException {
-        note(struck.toString());
+        note(name);
         List<TestNode> alive = cluster.nodes().stream()
                 .filter(node -> fateOf(node) != Fate.DEAD)
                 .toList();
@@ -106,7 +108,7 @@ final class Trial {
         Stopwatch waited = Stopwatch.createStarted();
         while (!served(all)) {
             if (waited.elapsed().compareTo(REFUSING_FOR) > 0 && mayRefuse() && saysWhy(status()) && !served(all)) {
-                System.out.println("refuses: " + struck);
+                System.out.println("refuses: " + name);
                 return;
             }
             if (waited.elapsed().compareTo(TestCluster.PATIENCE) > 0) {
@@ -120,7 +122,7 @@ final class Trial {
             }
             Thread.sleep(POLL);
         }
-        System.out.println("serves: " + struck);
+        System.out.println("serves: " + name);
     }
 
     private boolean mayRefuse() {
@@ -157,6 +159,6 @@ final class Trial {
     }
 
     private Path recordFile() {
-        return cluster.directory().resolve(struck.toString().replaceAll("\\W+", "-") + ".record");
+        return cluster.directory().resolve(name.replaceAll("\\W+", "-") + ".record");
     }
 }
