@@ -61,7 +61,8 @@ record Case(List<Fate> fates, Third third, Struck struck) {
 
     /** No disk that is left has the last writes, so the first cure is to put the newest disks back. */
     boolean needsTheNewestDisks() {
-        return third.missedWrites() && fates.subList(0, 2).stream().noneMatch(fate -> fate.keptItsData() || fate == Fate.DEAD);
+        return third.missedWrites()
+                && fates.subList(0, 2).stream().noneMatch(fate -> fate.keptItsData() || fate == Fate.DEAD);
     }
 
     boolean sparesTheCatalog() {
