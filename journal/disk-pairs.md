@@ -39,7 +39,9 @@ within seconds: a dropped table was back, and committed objects were absent.
   those two needed only each other, and served a dropped table, although the third had every write and was merely down. We found it by
   reading the rule, and added the history `BACK` to show it. The other three histories could not have.
 - **The first advice did not work.** After a start on empty disks, the newest disks were taken for old ones, because that start
-  had moved the marks. It is the likeliest way to get here at all: two disks that failed to mount.
+  had moved the marks. It is the likeliest way to get here at all: two disks that failed to mount. The first fix kept a mark that was
+  there, and still failed after a reboot, when the wrong disk made a new one. Making none until a group runs stalled three seeds of the
+  simulation, since a founder that crashed early then looked rebooted. Such a mark is now provisional: it proves its own disk, and disproves no other.
 - **`status` exited with 0 too soon.** A node's replicas run before its store does, and until then it reports no figures, which
   counted as no trouble. The test killed another node within that second, as the runbook allowed, and the store stopped with the first still
   out. It showed in one of the first two runs. Such a node now shows as `starting or stopping`.

@@ -60,6 +60,7 @@ public final class GroupLog {
     }
 
     public synchronized void append(List<Entry> entries, long commitIndex) {
+        takeIntoUse();
         lastPosition = write(entries.stream()
                 .map(entry ->
                         record().setEntry(entry).setCommitIndex(commitIndex).build())

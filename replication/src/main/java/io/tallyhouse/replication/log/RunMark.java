@@ -12,6 +12,9 @@ final class RunMark implements Closeable {
     /** A run's id has 62 bits, so no stamp has this one. */
     private static final long DISPLACED = 1L << 62;
 
+    /** After a reboot the first disk to be started may be the wrong one, so its mark speaks against no other. */
+    private static final long PROVISIONAL = 1L << 63;
+
     enum Verdict {
         CURRENT,
         UNPROVEN,
@@ -19,9 +22,11 @@ final class RunMark implements Closeable {
     }
 
     private final DiskMark mark;
+    private volatile boolean provisional;
 
     RunMark(Path directory) throws IOException {
         mark = new DiskMark(directory);
+        provisional = (mark.stamp().orElse(PROVISIONAL) & PROVISIONAL) != 0;
     }
 
     /**
@@ -33,11 +38,16 @@ final class RunMark implements Closeable {
         if (found.isEmpty()) {
             return Verdict.UNPROVEN;
         }
-        long stamp = found.getAsLong();
+        long stamp = found.getAsLong() & ~PROVISIONAL;
         if (runIds.stream().noneMatch(run -> isWithin(stamp & ~DISPLACED, run, end))) {
-            return Verdict.OLD;
+            return provisional ? Verdict.UNPROVEN : Verdict.OLD;
         }
         return isWithin(stamp, runIds.getLast(), end) ? Verdict.CURRENT : Verdict.UNPROVEN;
+    }
+
+    /** From its next move on, the mark shows any other disk to be old. */
+    void confirm() {
+        provisional = false;
     }
 
     /** Another disk has answered for this node. The marked one is still not old, but the peers may have given it up. */
@@ -46,7 +56,7 @@ final class RunMark implements Closeable {
     }
 
     void moveTo(long runId, long position) throws IOException {
-        mark.moveTo(runId + position);
+        mark.moveTo((runId + position) | (provisional ? PROVISIONAL : 0));
     }
 
     @Override

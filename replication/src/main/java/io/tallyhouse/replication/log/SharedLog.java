@@ -171,6 +171,11 @@ public final class SharedLog implements Closeable {
     }
 
     private GroupLog groupLog(int group, GroupRecords records) {
-        return new GroupLog(group, records, writer, segments, platform::nanoTime, () -> movesMark = true);
+        return new GroupLog(group, records, writer, segments, platform::nanoTime, this::takeIntoUse);
+    }
+
+    private void takeIntoUse() {
+        mark.confirm();
+        movesMark = true;
     }
 }
