@@ -1,59 +1,49 @@
 package io.tallyhouse.data.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.compression.CompressionCodecFactory;
-import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.hadoop.CodecFactory;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.xerial.snappy.Snappy;
 
 /** Decompressors that outlast a file, because setting them up costs more than reading a tiny one does. */
-final class PageCodecs implements CompressionCodecFactory {
+final class PageCodecs {
     private final CodecFactory stock = new CodecFactory(new Configuration(false), 0);
     private final ZstdDecompressCtx zstd = new ZstdDecompressCtx();
-    private final ParquetReadOptions readOptions = ParquetReadOptions.builder(new PlainParquetConfiguration())
-            .withCodecFactory(this)
-            .withPageChecksumVerification(true)
-            .withUseHadoopVectoredIo(false)
-            .build();
 
-    ParquetReadOptions readOptions() {
-        return readOptions;
+    /** The usual codecs are called directly, since the stock ones set up a stream for each page. */
+    BytesInput decompress(CompressionCodec codec, ByteBuffer page, int size) {
+        byte[] bytes = page.array();
+        int offset = page.arrayOffset() + page.position();
+        int length = page.remaining();
+        try {
+            return switch (codec) {
+                case UNCOMPRESSED -> BytesInput.from(bytes, offset, length);
+                case ZSTD -> {
+                    byte[] plain = new byte[size];
+                    yield BytesInput.from(plain, 0, zstd.decompressByteArray(plain, 0, size, bytes, offset, length));
+                }
+                case SNAPPY -> {
+                    // Snappy writes as much as the page says, whatever room it is given.
+                    checkArgument(Snappy.uncompressedLength(bytes, offset, length) == size, "a page has two sizes");
+                    byte[] plain = new byte[size];
+                    yield BytesInput.from(plain, 0, Snappy.uncompress(bytes, offset, length, plain, 0));
+                }
+                default ->
+                    stock.getDecompressor(CompressionCodecName.fromParquet(codec))
+                            .decompress(BytesInput.from(bytes, offset, length), size);
+            };
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
-
-    @Override
-    public BytesInputDecompressor getDecompressor(CompressionCodecName codec) {
-        return new BytesInputDecompressor() {
-            @Override
-            public BytesInput decompress(BytesInput page, int size) throws IOException {
-                // The stock one opens a native stream for each page.
-                return codec == CompressionCodecName.ZSTD
-                        ? BytesInput.from(zstd.decompress(page.toInputStream().readAllBytes(), size))
-                        : stock.getDecompressor(codec).decompress(page, size);
-            }
-
-            @Override
-            public void decompress(ByteBuffer page, int pageSize, ByteBuffer target, int size) {
-                throw new UnsupportedOperationException("pages are read on the heap");
-            }
-
-            @Override
-            public void release() {}
-        };
-    }
-
-    @Override
-    public BytesInputCompressor getCompressor(CompressionCodecName codec) {
-        return stock.getCompressor(codec);
-    }
-
-    /** Called as each file is closed. */
-    @Override
-    public void release() {}
 
     void close() {
         stock.release();

@@ -11,17 +11,18 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.parquet.ParquetValueReader;
-import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
 /** An open Parquet file. A column that does not read as the table's throws {@link IllegalArgumentException}. */
@@ -29,16 +30,16 @@ public final class ParquetFile implements RowSource, Closeable {
     private final RowReader reader;
     private final FileEntry entry;
     private final PartitionSpec spec;
-    private final ParquetFileReader parquet;
-    private final MessageType stored;
+    private final SeekableInputStream content;
+    private final StoredFile stored;
     private @Nullable Decoder ofWholeRows;
 
-    ParquetFile(RowReader reader, FileEntry entry, PartitionSpec spec, ParquetFileReader parquet) {
+    ParquetFile(RowReader reader, FileEntry entry, PartitionSpec spec, SeekableInputStream content) throws IOException {
         this.reader = reader;
         this.entry = entry;
         this.spec = spec;
-        this.parquet = parquet;
-        this.stored = parquet.getFileMetaData().getSchema();
+        this.content = content;
+        this.stored = new StoredFile(content, entry.getSizeBytes());
     }
 
     @Override
@@ -48,18 +49,22 @@ public final class ParquetFile implements RowSource, Closeable {
 
     /** As the footer has it, whatever the commit said. */
     public long rowCount() {
-        return parquet.getRecordCount();
+        long rows = 0;
+        for (RowGroup group : stored.footer().row_groups) {
+            rows += group.num_rows;
+        }
+        return rows;
     }
 
     @Override
     public Schema keyColumns() {
-        return KeyColumns.of(entry, ParquetSchemaUtil.convertAndPrune(reader.identify(stored, entry)), reader.schema());
+        return KeyColumns.of(entry, ParquetSchemaUtil.convertAndPrune(reader.identify(stored.footer(), entry)), reader.schema());
     }
 
     @Override
     public void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
         Rows rows = new Rows(
-                schema.equals(reader.schema()) ? wholeRows() : reader.decoder(stored, schema, entry, spec),
+                schema.equals(reader.schema()) ? wholeRows() : reader.decoder(stored.footer(), schema, entry, spec),
                 _ -> true,
                 _ -> false);
         while (rows.hasNext()) {
@@ -71,7 +76,9 @@ public final class ParquetFile implements RowSource, Closeable {
     /** The rows in the table's schema, without deleted ones and without row groups in which none can match. */
     public Iterator<StructLike> rows(Filter filter, IntPredicate isDeleted) {
         Decoder decoder = wholeRows();
-        return new Rows(decoder, filter.rowGroups(decoder.file()), isDeleted);
+        Predicate<BlockMetaData> mayMatch = filter.rowGroups(decoder.file());
+        List<BlockMetaData> groups = RowReader.converted(stored.footer()).getBlocks();
+        return new Rows(decoder, group -> mayMatch.test(groups.get(group)), isDeleted);
     }
 
     /** Throws unless a copy in the table's schema would change no value, and leave out only dropped columns. */
@@ -93,29 +100,30 @@ public final class ParquetFile implements RowSource, Closeable {
 
     @Override
     public void close() throws IOException {
-        parquet.close();
+        content.close();
     }
 
     private Decoder wholeRows() {
         if (ofWholeRows == null) {
-            ofWholeRows = reader.decoder(stored, reader.schema(), entry, spec);
+            ofWholeRows = reader.decoder(stored.footer(), reader.schema(), entry, spec);
         }
         return ofWholeRows;
     }
 
     private final class Rows extends AbstractIterator<StructLike> {
+        private final Decoder decoder;
         private final ParquetValueReader<StructLike> values;
-        private final Predicate<BlockMetaData> isWanted;
+        private final IntPredicate isWanted;
         private final IntPredicate isDeleted;
         private int nextGroup;
         private int groupEnd;
         private int position;
 
-        Rows(Decoder decoder, Predicate<BlockMetaData> isWanted, IntPredicate isDeleted) {
+        Rows(Decoder decoder, IntPredicate isWanted, IntPredicate isDeleted) {
+            this.decoder = decoder;
             this.values = decoder.begin(entry);
             this.isWanted = isWanted;
             this.isDeleted = isDeleted;
-            parquet.setRequestedSchema(decoder.columns());
         }
 
         @Override
@@ -130,15 +138,16 @@ public final class ParquetFile implements RowSource, Closeable {
         }
 
         private boolean openGroup() {
-            while (nextGroup < parquet.getRowGroups().size()) {
-                BlockMetaData group = parquet.getRowGroups().get(nextGroup++);
-                long rows = group.getRowCount();
+            List<RowGroup> groups = stored.footer().row_groups;
+            while (nextGroup < groups.size()) {
+                RowGroup group = groups.get(nextGroup++);
+                long rows = group.num_rows;
                 checkArgument(rows >= 0 && rows <= Integer.MAX_VALUE - groupEnd, "it has too many rows");
                 position = groupEnd;
                 groupEnd += (int) rows;
-                if (rows > 0 && isWanted.test(group)) {
+                if (rows > 0 && isWanted.test(nextGroup - 1)) {
                     try {
-                        values.setPageSource(parquet.readRowGroup(nextGroup - 1));
+                        values.setPageSource(stored.pages(group, decoder.columns(), reader.codecs()));
                         return true;
                     } catch (IOException problem) {
                         throw new UncheckedIOException(problem);

@@ -2,17 +2,22 @@ package io.tallyhouse.data.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.EvictingQueue;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Queue;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.SeekableInputStream;
-import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.schema.MessageType;
 
 /**
@@ -25,13 +30,13 @@ public final class RowReader implements AutoCloseable {
 
     private static final TableColumns POSITIONS = TableColumns.of(DeletedPositions.COLUMNS);
 
-    /** Schemas compare by identity. */
-    private record Shape(MessageType stored, Schema schema, int specId) {}
+    /** Hashing a file's columns would cost more than comparing them with a few others. */
+    private record Shape(List<SchemaElement> stored, Schema schema, int specId, Decoder decoder) {}
 
     private final Schema schema;
     private final TableColumns columns;
     private final PageCodecs codecs = new PageCodecs();
-    private final Map<Shape, Decoder> decoders = new HashMap<>();
+    private final Queue<Shape> shapes = EvictingQueue.create(MAX_REMEMBERED);
 
     public RowReader(Schema schema, TableColumns columns) {
         this.schema = schema;
@@ -41,8 +46,7 @@ public final class RowReader implements AutoCloseable {
     /** Closing the file closes the stream. */
     public ParquetFile open(FileEntry entry, PartitionSpec spec, SeekableInputStream content) throws IOException {
         checkArgument(entry.getFormat().isEmpty() && entry.getKeyMetadata().isEmpty(), "it is not plain Parquet");
-        return new ParquetFile(
-                this, entry, spec, ParquetFileReader.open(new ParquetInput(entry, content), codecs.readOptions()));
+        return new ParquetFile(this, entry, spec, content);
     }
 
     @Override
@@ -54,15 +58,37 @@ public final class RowReader implements AutoCloseable {
         return schema;
     }
 
-    MessageType identify(MessageType stored, FileEntry entry) {
+    PageCodecs codecs() {
+        return codecs;
+    }
+
+    /** The file's columns, with the table's field ids. */
+    MessageType identify(FileMetaData footer, FileEntry entry) {
+        MessageType stored = converted(new FileMetaData(footer.version, footer.schema, 0, List.of()))
+                .getFileMetaData()
+                .getSchema();
         return (entry.getKind() == FileKind.POSITION_DELETES ? POSITIONS : columns).identify(stored, entry.getPath());
     }
 
-    Decoder decoder(MessageType stored, Schema wanted, FileEntry entry, PartitionSpec spec) {
-        if (decoders.size() >= MAX_REMEMBERED) {
-            decoders.clear();
+    @SuppressWarnings("ReferenceEquality") // Iceberg's schemas compare by identity.
+    Decoder decoder(FileMetaData footer, Schema wanted, FileEntry entry, PartitionSpec spec) {
+        for (Shape shape : shapes) {
+            if (shape.schema() == wanted
+                    && shape.specId() == spec.specId()
+                    && shape.stored().equals(footer.schema)) {
+                return shape.decoder();
+            }
         }
-        return decoders.computeIfAbsent(
-                new Shape(stored, wanted, spec.specId()), _ -> new Decoder(identify(stored, entry), wanted, spec));
+        Decoder decoder = new Decoder(identify(footer, entry), wanted, spec);
+        shapes.add(new Shape(footer.schema, wanted, spec.specId(), decoder));
+        return decoder;
+    }
+
+    static ParquetMetadata converted(FileMetaData footer) {
+        try {
+            return new ParquetMetadataConverter().fromParquetMetadata(footer);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 }

@@ -1,0 +1,130 @@
+package io.tallyhouse.data.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.zip.CRC32;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.jspecify.annotations.Nullable;
+
+/** One column's pages in one row group. All are counted and checked at once, and each is decompressed when it is read. */
+final class ChunkPages implements PageReader {
+    private record Page(PageHeader header, ByteBuffer body) {}
+
+    private final ColumnMetaData chunk;
+    private final PageCodecs codecs;
+    private final Queue<Page> pages = new ArrayDeque<>(2);
+    private @Nullable Page dictionary;
+
+    ChunkPages(ColumnMetaData chunk, ByteBuffer bytes, PageCodecs codecs) {
+        this.chunk = chunk;
+        this.codecs = codecs;
+        long values = 0;
+        while (values < chunk.num_values) {
+            Page page = next(bytes);
+            PageHeader header = page.header();
+            if (header.type == PageType.DICTIONARY_PAGE) {
+                checkArgument(dictionary == null, "a column has two dictionaries");
+                dictionary = page;
+            } else if (header.type != PageType.INDEX_PAGE) {
+                int inPage = header.type == PageType.DATA_PAGE
+                        ? header.data_page_header.num_values
+                        : header.data_page_header_v2.num_values;
+                checkArgument(inPage >= 0, "a page's count of values is negative");
+                values += inPage;
+                pages.add(page);
+            }
+        }
+        checkArgument(values == chunk.num_values, "a column's pages do not add up to its count of values");
+    }
+
+    @Override
+    public long getTotalValueCount() {
+        return chunk.num_values;
+    }
+
+    @Override
+    public @Nullable DictionaryPage readDictionaryPage() {
+        if (dictionary == null) {
+            return null;
+        }
+        DictionaryPageHeader header = dictionary.header().dictionary_page_header;
+        return new DictionaryPage(whole(dictionary), header.num_values, encoding(header.encoding));
+    }
+
+    @Override
+    public @Nullable DataPage readPage() {
+        Page page = pages.poll();
+        if (page == null) {
+            return null;
+        }
+        return page.header().type == PageType.DATA_PAGE ? firstVersion(page) : secondVersion(page);
+    }
+
+    private DataPage firstVersion(Page page) {
+        DataPageHeader header = page.header().data_page_header;
+        return new DataPageV1(
+                whole(page),
+                header.num_values,
+                page.header().uncompressed_page_size,
+                null,
+                encoding(header.repetition_level_encoding),
+                encoding(header.definition_level_encoding),
+                encoding(header.encoding));
+    }
+
+    /** Its levels come first, and are never compressed. */
+    private DataPage secondVersion(Page page) {
+        DataPageHeaderV2 header = page.header().data_page_header_v2;
+        ByteBuffer body = page.body();
+        int levelBytes = header.repetition_levels_byte_length + header.definition_levels_byte_length;
+        ByteBuffer values = body.slice(levelBytes, body.remaining() - levelBytes);
+        return DataPageV2.uncompressed(
+                header.num_rows,
+                header.num_nulls,
+                header.num_values,
+                BytesInput.from(body.slice(0, header.repetition_levels_byte_length)),
+                BytesInput.from(body.slice(header.repetition_levels_byte_length, header.definition_levels_byte_length)),
+                encoding(header.encoding),
+                header.is_compressed && values.hasRemaining()
+                        ? codecs.decompress(chunk.codec, values, page.header().uncompressed_page_size - levelBytes)
+                        : BytesInput.from(values),
+                null);
+    }
+
+    private BytesInput whole(Page page) {
+        return codecs.decompress(chunk.codec, page.body(), page.header().uncompressed_page_size);
+    }
+
+    private static Page next(ByteBuffer bytes) {
+        PageHeader header = ThriftBytes.read(bytes, new PageHeader());
+        int length = header.compressed_page_size;
+        checkArgument(length >= 0 && length <= bytes.remaining(), "a page lies outside its column");
+        ByteBuffer body = bytes.slice(bytes.position(), length);
+        bytes.position(bytes.position() + length);
+        if (header.isSetCrc()) {
+            CRC32 checksum = new CRC32();
+            checksum.update(body.array(), body.arrayOffset(), length);
+            checkArgument((int) checksum.getValue() == header.crc, "a page does not match its checksum");
+        }
+        return new Page(header, body);
+    }
+
+    private static Encoding encoding(org.apache.parquet.format.Encoding stored) {
+        return Encoding.valueOf(stored.name());
+    }
+}
