@@ -113,6 +113,10 @@ final class Job implements AutoCloseable {
         return files.open(entries);
     }
 
+    Iterable<RowFile> openForCopying(List<FileEntry> entries) {
+        return files.openForCopying(entries);
+    }
+
     /** Runs a step that reads one file. Returns false, and remembers it, if the file is to blame for a failure. */
     boolean tryReading(Runnable step) {
         try {

@@ -69,7 +69,7 @@ record Merge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows delete
 
     /** Takes unreadable files out of {@code inputs}. Returns false if one of them has spoilt the output. */
     private static boolean copy(Job job, List<FileEntry> inputs, DeletedRows deleted, NewFile output) {
-        for (RowFile input : job.open(List.copyOf(inputs))) {
+        for (RowFile input : job.openForCopying(List.copyOf(inputs))) {
             RoaringBitmap leftOut = deleted.in(input.entry());
             boolean[] begun = {false};
             boolean copied = job.tryReading(() -> input.forEachRow(job.layout().schema(), (row, position) -> {

@@ -50,13 +50,17 @@ public final class ReaderMain {
 
     private void serve() throws IOException {
         send(Cue.newBuilder());
+        out.flush();
         ReadRequest next = ReadRequest.parseDelimitedFrom(in);
         while (next != null) {
             TableLayout layout = TableLayout.parse(
                     next.getLayout().getDefinition(), next.getLayout().getPartsList());
             try (RowReader reader = new RowReader(layout.schema(), TableColumns.of(layout))) {
                 do {
-                    send(answer(next, layout, reader));
+                    for (ReadRequest.File file : next.getFilesList()) {
+                        send(answer(next, file, layout, reader));
+                    }
+                    out.flush();
                     next = ReadRequest.parseDelimitedFrom(in);
                 } while (next != null && !next.hasLayout());
             }
@@ -64,10 +68,10 @@ public final class ReaderMain {
     }
 
     /** An error, such as running out of memory, ends the process, and the parent takes that for an answer. */
-    private Cue.Builder answer(ReadRequest request, TableLayout layout, RowReader reader) throws IOException {
-        FileEntry entry = request.getFile();
+    private Cue.Builder answer(ReadRequest request, ReadRequest.File stored, TableLayout layout, RowReader reader) throws IOException {
+        FileEntry entry = stored.getEntry();
         RangedInputStream content = new RangedInputStream(
-                entry.getPath(), entry.getSizeBytes(), (offset, length) -> fetch(request.getHead(), offset, length));
+                entry.getPath(), entry.getSizeBytes(), (offset, length) -> fetch(stored.getHead(), offset, length));
         Cue.Builder last = Cue.newBuilder().setProblem("");
         try (ParquetFile file = reader.open(entry, layout.spec(entry.getSpecId()), content)) {
             long rows = file.rowCount();
@@ -94,6 +98,7 @@ public final class ReaderMain {
             RowCodec.write(encoder, row);
             if (batch.size() >= BATCH_BYTES) {
                 send(Cue.newBuilder().setRows(takeBatch()));
+                out.flush();
             }
         } catch (IOException parentEnded) {
             throw new UncheckedIOException(parentEnded);
@@ -112,6 +117,7 @@ public final class ReaderMain {
             return head.substring((int) offset, (int) offset + length).toByteArray();
         }
         send(Cue.newBuilder().setWanted(Cue.Range.newBuilder().setOffset(offset).setLength(length)));
+        out.flush();
         byte[] range = new byte[length];
         in.readFully(range);
         return range;
@@ -119,6 +125,5 @@ public final class ReaderMain {
 
     private void send(Cue.Builder cue) throws IOException {
         cue.build().writeDelimitedTo(out);
-        out.flush();
     }
 }

@@ -1,6 +1,5 @@
 package io.tallyhouse.worker.parquet;
 
-import com.google.protobuf.ByteString;
 import io.tallyhouse.model.ChildJvm;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definitions;
@@ -19,8 +18,8 @@ final class ReaderProcess {
     interface Caller {
         byte[] range(long offset, int length);
 
-        /** Called at each sign of life, with or without rows. */
-        void accept(ByteString rows);
+        /** Called at each sign of life, with or without rows. A cue with a problem, even an empty one, ends a file. */
+        void accept(Cue cue);
     }
 
     private final Process process;
@@ -54,7 +53,8 @@ final class ReaderProcess {
         return layout == wanted;
     }
 
-    Cue read(TableLayout wanted, ReadRequest.Builder request, Caller caller) {
+    /** Returns false if the process ended before it had answered for every file. */
+    boolean read(TableLayout wanted, ReadRequest.Builder request, Caller caller) {
         if (!knows(wanted)) {
             ReadRequest.Layout.Builder parts = request.getLayoutBuilder()
                     .setDefinition(wanted.definition())
@@ -63,36 +63,32 @@ final class ReaderProcess {
             layout = wanted;
         }
         midReading = true;
-        Cue last;
         try {
-            last = converse(request.build(), caller);
-            midReading = false;
+            converse(request.build(), caller);
         } catch (IOException died) {
-            throw new UnreadableFileException(request.getFile(), "reading it took over the memory allowed, or crashed");
+            return false;
         }
-        if (!last.getProblem().isEmpty()) {
-            throw new UnreadableFileException(request.getFile(), last.getProblem());
-        }
-        return last;
+        midReading = false;
+        return true;
     }
 
     void end() {
         process.destroy();
     }
 
-    private Cue converse(ReadRequest request, Caller caller) throws IOException {
+    private void converse(ReadRequest request, Caller caller) throws IOException {
         OutputStream out = process.getOutputStream();
         request.writeDelimitedTo(out);
-        while (true) {
-            out.flush();
+        out.flush();
+        for (int filesLeft = request.getFilesCount(); filesLeft > 0; ) {
             Cue cue = nextCue();
-            caller.accept(cue.getRows());
+            caller.accept(cue);
             if (cue.hasProblem()) {
-                return cue;
-            }
-            if (cue.hasWanted()) {
+                filesLeft--;
+            } else if (cue.hasWanted()) {
                 out.write(caller.range(
                         cue.getWanted().getOffset(), cue.getWanted().getLength()));
+                out.flush();
             }
         }
     }

@@ -45,8 +45,8 @@ public final class ReaderProcesses implements AutoCloseable {
                 Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / threads, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
     }
 
-    /** Returns the last cue. Throws {@link UnreadableFileException} if the reading fails, or ends the process that tries it. */
-    Cue read(TableLayout layout, ReadRequest.Builder request, ReaderProcess.Caller caller) {
+    /** Returns false if the reading ended the process that tried it. */
+    boolean read(TableLayout layout, ReadRequest.Builder request, ReaderProcess.Caller caller) {
         ReaderProcess reader = borrow(layout);
         try {
             if (reader == null) {

@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -80,12 +81,16 @@ public final class Rehearsal {
 
         RowWriter output = writer(new InMemoryOutputFile(), layout);
         byte[] bytes = input.toByteArray();
-        RowFile file = new RowFile(
-                new RowFile.Context(layout, readers, () -> {}),
-                entry,
-                bytes.length,
-                (offset, length) -> new ByteArrayInputStream(bytes, (int) offset, length));
-        for (int copy = 0; copy < FILES; copy++) {
+        RowFile.Context context = new RowFile.Context(layout, readers, () -> {});
+        List<RowFile> files = Collections.nCopies(
+                FILES,
+                new RowFile(
+                        context,
+                        entry,
+                        bytes.length,
+                        (offset, length) -> new ByteArrayInputStream(bytes, (int) offset, length)));
+        ReadAhead.decode(context, files);
+        for (RowFile file : files) {
             file.forEachRow(layout.schema(), (copied, _) -> output.add(copied));
         }
         return output.finish().metrics().recordCount();

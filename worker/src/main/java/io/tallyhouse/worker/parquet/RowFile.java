@@ -9,6 +9,7 @@ import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.worker.parquet.proto.Cue;
 import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import io.tallyhouse.worker.parquet.proto.ReadRequest.Reading;
 import java.io.DataInputStream;
@@ -38,6 +39,7 @@ public final class RowFile implements RowSource {
     private final FileEntry entry;
     private final Content content;
     private final ByteString head;
+    private @Nullable ByteString rowsReadAhead;
 
     /** Fetches the first bytes, which are all of a small file. */
     RowFile(Context context, FileEntry entry, long sizeBytes, Content content) {
@@ -58,13 +60,13 @@ public final class RowFile implements RowSource {
     @Override
     public void forEachRow(Schema schema, ObjIntConsumer<StructLike> each) {
         Receiver receiver = new Receiver(each);
-        var _ = context.readers()
-                .read(
-                        context.layout(),
-                        schema.equals(context.layout().schema())
-                                ? request(Reading.WHOLE_ROWS)
-                                : request(Reading.SOME_COLUMNS).setColumnsJson(SchemaParser.toJson(schema)),
-                        receiver);
+        if (!schema.equals(context.layout().schema())) {
+            read(request(Reading.SOME_COLUMNS).setColumnsJson(SchemaParser.toJson(schema)), receiver);
+        } else if (rowsReadAhead == null) {
+            read(request(Reading.WHOLE_ROWS), receiver);
+        } else {
+            receiver.take(rowsReadAhead);
+        }
         if (receiver.problem != null) {
             throw UnreadableFileException.blame(entry, receiver.problem);
         }
@@ -72,13 +74,36 @@ public final class RowFile implements RowSource {
 
     @Override
     public Schema keyColumns() {
-        return SchemaParser.fromJson(context.readers()
-                .read(context.layout(), request(Reading.EQUALITY_COLUMNS), new Receiver((_, _) -> {}))
-                .getColumnsJson());
+        Receiver receiver = new Receiver((_, _) -> {});
+        read(request(Reading.EQUALITY_COLUMNS), receiver);
+        return SchemaParser.fromJson(receiver.last.getColumnsJson());
+    }
+
+    /** Whether a reader process needs no more bytes than come with the request. */
+    boolean isHeldWhole() {
+        return entry.getSizeBytes() <= head.size();
+    }
+
+    ReadRequest.File.Builder toRead() {
+        return ReadRequest.File.newBuilder().setEntry(entry).setHead(head);
+    }
+
+    /** @param rows all of them, in the table's schema */
+    void setRowsReadAhead(ByteString rows) {
+        rowsReadAhead = rows;
     }
 
     private ReadRequest.Builder request(Reading reading) {
-        return ReadRequest.newBuilder().setFile(entry).setHead(head).setReading(reading);
+        return ReadRequest.newBuilder().addFiles(toRead()).setReading(reading);
+    }
+
+    private void read(ReadRequest.Builder request, Receiver receiver) {
+        if (!context.readers().read(context.layout(), request, receiver)) {
+            throw new UnreadableFileException(entry, "reading it took over the memory allowed, or crashed");
+        }
+        if (!receiver.last.getProblem().isEmpty()) {
+            throw new UnreadableFileException(entry, receiver.last.getProblem());
+        }
     }
 
     /** A failed read surfaces as the store's failure, so the file is not blamed for it. */
@@ -96,6 +121,7 @@ public final class RowFile implements RowSource {
     private final class Receiver implements ReaderProcess.Caller {
         private final ObjIntConsumer<StructLike> each;
         private int position;
+        private Cue last = Cue.getDefaultInstance();
         private @Nullable Exception problem;
 
         Receiver(ObjIntConsumer<StructLike> each) {
@@ -108,8 +134,13 @@ public final class RowFile implements RowSource {
         }
 
         @Override
-        public void accept(ByteString rows) {
+        public void accept(Cue cue) {
             context.keepAlive().run();
+            last = cue;
+            take(cue.getRows());
+        }
+
+        void take(ByteString rows) {
             CodedInputStream in = rows.newCodedInput();
             try {
                 while (problem == null && !in.isAtEnd()) {

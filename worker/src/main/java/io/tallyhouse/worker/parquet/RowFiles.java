@@ -34,6 +34,15 @@ public final class RowFiles {
         return Iterables.concat(Lists.transform(Lists.partition(files, FILES_AT_ONCE), this::fetch));
     }
 
+    /** For files whose rows will be read in the table's schema. */
+    public Iterable<RowFile> openForCopying(List<FileEntry> files) {
+        return Iterables.concat(Lists.transform(Lists.partition(files, FILES_AT_ONCE), some -> {
+            List<RowFile> fetched = fetch(some);
+            ReadAhead.decode(context, fetched);
+            return fetched;
+        }));
+    }
+
     private List<RowFile> fetch(List<FileEntry> files) {
         List<Optional<StoredObject>> objects = store.statAll(files.stream()
                 .map(file -> TablePaths.key(table, file.getPath()))
