@@ -15,7 +15,7 @@ final class SteadyOptions {
     @Option(
             names = "--stagger",
             paramLabel = "S",
-            description = "With --steady: seconds over which the tables start (default: 225, a peak table's cycle).")
+            description = "With --steady: seconds over which the tables start (default: 225).")
     int staggerSeconds = 225;
 
     @Option(

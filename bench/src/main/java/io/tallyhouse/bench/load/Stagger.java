@@ -5,13 +5,13 @@ import java.util.stream.DoubleStream;
 
 /**
  * Starts each table at a time of its own, so that when the stagger ends they are spread evenly over the stages between
- * two compactions. Tables that started together would all fall due together.
+ * two compactions. Tables that started together would take several cycles to get there.
  */
 public final class Stagger {
     // When a table gets its turn, as docs/maintenance.md gives it.
     private static final double ENOUGH_FILES = 64;
-    private static final double ENOUGH_FILES_WAIT_SECONDS = 30;
     private static final double CROWD_FILES = 128;
+    private static final double SHORTEST_WAIT_SECONDS = 600;
     private static final double LONGEST_WAIT_SECONDS = 900;
 
     private final double seconds;
@@ -23,10 +23,12 @@ public final class Stagger {
         this.seconds = seconds;
         this.commitsPerSecond = commitsPerSecond;
         double files = commitsPerSecond * filesPerCommit;
-        double cycle = Math.min(
-                LONGEST_WAIT_SECONDS, Math.min(CROWD_FILES / files, ENOUGH_FILES / files + ENOUGH_FILES_WAIT_SECONDS));
-        // Whole cycles, so that every stage is as likely. Busy tables take many, so that they too come in gradually.
-        ageSeconds = random.nextDouble() * cycle * Math.max(1, Math.floor(seconds / cycle));
+        double shortest = Math.min(SHORTEST_WAIT_SECONDS, ENOUGH_FILES / files);
+        double longest = Math.min(LONGEST_WAIT_SECONDS, CROWD_FILES / files);
+        // It starts when a table in the steady state would next have a turn. That one is likelier to be in a long cycle.
+        double cycle = Math.sqrt(random.nextDouble(shortest * shortest, longest * longest));
+        // Busy tables are spread further, so that they too come in gradually.
+        ageSeconds = longest - random.nextDouble() * cycle + random.nextDouble() * Math.max(0, seconds - longest);
     }
 
     /** Its commits before this moment of the run are left out. */

@@ -32,6 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest {
+    private static final int TOGETHER = 40;
+
     private final Warehouse warehouse = new Warehouse();
     private final TestWorker worker = warehouse.worker;
     private final TestTable table = warehouse.createTable(KEEP_HEAD_ONLY);
@@ -122,13 +124,15 @@ class CompactionTest {
         warehouse.advance(Duration.ofHours(1));
         appendAtOnce(slow, 60);
         warehouse.advance(Duration.ofMinutes(1));
-        appendAtOnce(slow, 60);
+        appendAtOnce(slow, 4);
         appendAtOnce(table, 64);
 
         assertThat(announced).containsExactly(Warehouse.SHARD);
         assertThat(claim(Chore.COMPACT_CROWDED)).containsExactly(table.id);
         assertThat(claim(Chore.COMPACT)).containsExactly(few.id);
-        appendAtOnce(slow, 8);
+        appendAtOnce(slow, 63);
+        assertThat(claim(Chore.COMPACT_CROWDED)).isEmpty();
+        appendAtOnce(slow, 1);
         assertThat(claim(Chore.COMPACT_CROWDED)).containsExactly(slow.id);
     }
 
@@ -141,6 +145,41 @@ class CompactionTest {
 
         warehouse.advance(Duration.ofSeconds(30));
         assertThat(claim(Chore.COMPACT)).containsExactly(table.id);
+    }
+
+    @Test
+    void tablesThatStartTogetherFallDueApartAndBeforeTheyAreCrowded() {
+        List<Integer> turnsAtFiles = turnsOfTablesWrittenTogether(128, Duration.ofSeconds(3));
+
+        assertThat(turnsAtFiles).hasSize(TOGETHER).allMatch(files -> files > 64);
+        assertThat(Set.copyOf(turnsAtFiles)).hasSizeGreaterThan(TOGETHER / 2);
+    }
+
+    @Test
+    void seldomWrittenTablesFallDueApartWithinAQuarterOfAnHour() {
+        List<Integer> turnsAtFiles = turnsOfTablesWrittenTogether(31, Duration.ofSeconds(30));
+
+        assertThat(turnsAtFiles).hasSize(TOGETHER).allMatch(files -> files > 20);
+        assertThat(Set.copyOf(turnsAtFiles)).hasSizeGreaterThan(6);
+    }
+
+    /** How many files each table had when it fell due. */
+    private List<Integer> turnsOfTablesWrittenTogether(int files, Duration between) {
+        List<TestTable> waiting = new ArrayList<>(Stream.generate(() -> warehouse.createTable(Map.of()))
+                .limit(TOGETHER)
+                .toList());
+        List<Integer> turnsAtFiles = new ArrayList<>();
+        for (int file = 1; file <= files; file++) {
+            waiting.forEach(each -> each.append(each.writer.bytes(new byte[1], 1)));
+            for (Chore chore : List.of(Chore.COMPACT, Chore.COMPACT_CROWDED)) {
+                for (TableId due : warehouse.catalog.upkeep().claim(Warehouse.SHARD, chore, TOGETHER, QUIET)) {
+                    waiting.removeIf(each -> each.id.equals(due));
+                    turnsAtFiles.add(file);
+                }
+            }
+            warehouse.advance(between);
+        }
+        return turnsAtFiles;
     }
 
     private List<TableId> claim(Chore chore) {

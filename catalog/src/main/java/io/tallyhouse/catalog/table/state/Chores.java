@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table.state;
 
+import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -14,8 +15,9 @@ final class Chores {
 
     private static final int CROWD_FILES = 128;
     private static final long FAST_MS = 5_000;
-    private static final long ENOUGH_FILES_WAIT_MS = 30_000;
-    private static final long FEW_FILES_WAIT_MS = Duration.ofMinutes(15).toMillis();
+    private static final long PAUSE_MS = 30_000;
+    private static final long SHORTEST_WAIT_MS = Duration.ofMinutes(10).toMillis();
+    private static final long LONGEST_WAIT_MS = Duration.ofMinutes(15).toMillis();
 
     private Chores() {}
 
@@ -58,10 +60,33 @@ final class Chores {
             if (!row.getCompacting() && table.head().getState() == TableState.LIVE) {
                 boolean fast = nowMs - row.getUncompactedSinceMs() <= FAST_MS;
                 boolean crowded = files >= (fast ? ENOUGH_FILES : CROWD_FILES);
-                long waitMs = files >= ENOUGH_FILES ? ENOUGH_FILES_WAIT_MS : FEW_FILES_WAIT_MS;
                 row.setCrowded(row.getCrowded() || crowded)
-                        .setCompactDueMs(DueQueues.sooner(row.getCompactDueMs(), nowMs + (crowded ? 0 : waitMs)));
+                        .setCompactDueMs(crowded ? DueQueues.sooner(row.getCompactDueMs(), nowMs) : nextTurnMs(table));
             }
         }
+    }
+
+    /** Each wait for a turn has limits of its own, or tables that started together would always fall due together. */
+    private static long nextTurnMs(TableEdit table) {
+        long nowMs = table.now.logTimeMs();
+        long files = table.row.getUncompactedFiles();
+        long sinceMs = table.row.getUncompactedSinceMs();
+        long dueMs = table.row.getCompactDueMs();
+        long draw = scatter(scatter(scatter(table.id.shard()) + table.id.serial()) + sinceMs);
+        if (files > ENOUGH_FILES + Math.floorMod(draw, CROWD_FILES - ENOUGH_FILES)) {
+            return DueQueues.sooner(dueMs, nowMs);
+        }
+        long latestMs = sinceMs + SHORTEST_WAIT_MS + Math.floorMod(draw, LONGEST_WAIT_MS - SHORTEST_WAIT_MS);
+        if (files < ENOUGH_FILES) {
+            return DueQueues.sooner(dueMs, latestMs);
+        }
+        // Files that keep coming put the turn off, but in steps, since each move rewrites the queue.
+        boolean putOff = dueMs > nowMs && dueMs < nowMs + PAUSE_MS / 2;
+        return DueQueues.sooner(putOff ? 0 : dueMs, Math.min(latestMs, nowMs + PAUSE_MS));
+    }
+
+    /** The same on every replica. */
+    private static long scatter(long value) {
+        return Hashing.murmur3_32_fixed().hashLong(value).padToLong();
     }
 }
