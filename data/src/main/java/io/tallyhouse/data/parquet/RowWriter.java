@@ -29,8 +29,11 @@ public final class RowWriter {
 
     private static final int ROW_GROUP_BYTES = 32 << 20;
 
-    /** Below this, a dictionary for each column costs much to set up and saves little that compression does not. */
-    private static final long FEWEST_ROWS_FOR_DICTIONARIES = 2048;
+    /** Below this, a dictionary and Zstandard's usual tables cost much to set up for each column, and save little. */
+    private static final long FEW_ROWS = 2048;
+
+    private static final Map<String, String> FOR_FEW_ROWS =
+            Map.of(ParquetOutputFormat.ENABLE_DICTIONARY, "false", TableProperties.PARQUET_COMPRESSION_LEVEL, "1");
 
     /** Iceberg gives each file a new Hadoop configuration, which would parse all of Hadoop's defaults if it found them. */
     private static final ClassLoader WITHOUT_RESOURCES = new ClassLoader(RowWriter.class.getClassLoader()) {
@@ -59,9 +62,7 @@ public final class RowWriter {
                     .schema(schema)
                     .setAll(PROPERTIES)
                     .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(rowGroupBytes))
-                    .set(
-                            ParquetOutputFormat.ENABLE_DICTIONARY,
-                            Boolean.toString(expectedRows >= FEWEST_ROWS_FOR_DICTIONARIES))
+                    .setAll(expectedRows < FEW_ROWS ? FOR_FEW_ROWS : Map.of())
                     .metricsConfig(statistics)
                     .createWriterFunc((_, columns) -> InternalWriter.createWriter(schema, RawStrings.in(columns)))
                     .build();

@@ -9,7 +9,6 @@ import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.PartitionId;
-import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
@@ -19,7 +18,6 @@ import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetricsConfig;
-import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -91,7 +89,6 @@ final class NewFile {
         return entry(
                 DataFiles.builder(spec())
                         .withPath(file.location())
-                        .withPartition(partitionValues())
                         .withFileSizeInBytes(written.length())
                         .withMetrics(written.metrics())
                         .withSplitOffsets(written.splitOffsets())
@@ -108,7 +105,6 @@ final class NewFile {
         FileAppender<?> written = writer.finish();
         return FileMetadata.deleteFileBuilder(spec())
                 .withPath(file.location())
-                .withPartition(partitionValues())
                 .withFileSizeInBytes(written.length())
                 .withMetrics(written.metrics());
     }
@@ -123,9 +119,5 @@ final class NewFile {
 
     private PartitionSpec spec() {
         return job.layout().spec(partition.getSpecId());
-    }
-
-    private PartitionData partitionValues() {
-        return Partitions.decode(spec(), partition.getPartition());
     }
 }
