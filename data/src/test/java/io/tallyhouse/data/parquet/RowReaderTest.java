@@ -1,5 +1,6 @@
 package io.tallyhouse.data.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +30,14 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -95,13 +104,62 @@ class RowReaderTest {
                 .hasMessage("column id does not read as int");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW"})
+    void readsBothVersionsOfPagesInFilesOfManyPagesAndRowGroups(CompressionCodecName codec) throws IOException {
+        Schema schema = new Schema(
+                optional(1, "id", Types.LongType.get()),
+                optional(3, "never", Types.LongType.get()),
+                optional(4, "numbers", Types.ListType.ofOptional(5, Types.LongType.get())));
+        long[] ids = new SplittableRandom(1).longs(20_000).toArray();
+        for (WriterVersion version : WriterVersion.values()) {
+            Path file = write(
+                    """
+                    required int64 id = 1;
+                    required int64 dropped = 2;
+                    optional int64 never = 3;
+                    optional group numbers (LIST) = 4 { repeated int64 array = 5; }""",
+                    ids.length,
+                    (row, position) -> {
+                        row.append("id", ids[position]).append("dropped", 0L);
+                        row.addGroup("numbers").append("array", position % 3L).append("array", 7L);
+                    },
+                    writer -> writer.withCompressionCodec(codec)
+                            .withWriterVersion(version)
+                            .withPageRowCountLimit(1000)
+                            .withRowGroupRowCountLimit(7000));
+
+            assertThat(read(file, schema, Expressions.alwaysTrue(), _ -> false))
+                    .isEqualTo(IntStream.range(0, ids.length)
+                            .mapToObj(position -> struct(ids[position], null, List.of(position % 3L, 7L)))
+                            .toList());
+        }
+    }
+
+    @Test
+    void refusesAPageThatDoesNotMatchItsChecksum() throws IOException {
+        Path file = write("required binary name = 1;", 1, (row, _) -> row.append("name", "as written"));
+        Files.writeString(
+                file, Files.readString(file, ISO_8859_1).replaceFirst("as written", "as damaged"), ISO_8859_1);
+        Schema schema = new Schema(optional(1, "name", Types.StringType.get()));
+
+        assertThatThrownBy(() -> read(file, schema, Expressions.alwaysTrue(), _ -> false))
+                .hasMessage("a page does not match its checksum");
+    }
+
     /** In row groups of ten. */
     private Path write(String columns, int rows, ObjIntConsumer<Group> fill) throws IOException {
+        return write(columns, rows, fill, writer -> writer.withRowGroupRowCountLimit(10));
+    }
+
+    private Path write(
+            String columns, int rows, ObjIntConsumer<Group> fill, UnaryOperator<ExampleParquetWriter.Builder> options)
+            throws IOException {
         Path file = directory.resolve("rows.parquet");
         MessageType type = MessageTypeParser.parseMessageType("message table { " + columns + " }");
-        try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+        try (ParquetWriter<Group> writer = options.apply(ExampleParquetWriter.builder(new LocalOutputFile(file)))
                 .withType(type)
-                .withRowGroupRowCountLimit(10)
+                .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
                 .build()) {
             for (int position = 0; position < rows; position++) {
                 Group row = new SimpleGroup(type);
