@@ -25,7 +25,8 @@ public final class Stagger {
         double files = commitsPerSecond * filesPerCommit;
         double shortest = Math.min(SHORTEST_WAIT_SECONDS, ENOUGH_FILES / files);
         double longest = Math.min(LONGEST_WAIT_SECONDS, CROWD_FILES / files);
-        // It starts when a table in the steady state would next have a turn. That one is likelier to be in a long cycle.
+        // It starts when a table in the steady state would next have a turn. That one is likelier to be in a long
+        // cycle.
         double cycle = Math.sqrt(random.nextDouble(shortest * shortest, longest * longest));
         // Busy tables are spread further, so that they too come in gradually.
         ageSeconds = longest - random.nextDouble() * cycle + random.nextDouble() * Math.max(0, seconds - longest);

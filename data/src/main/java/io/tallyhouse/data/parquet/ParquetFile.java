@@ -58,7 +58,8 @@ public final class ParquetFile implements RowSource, Closeable {
 
     @Override
     public Schema keyColumns() {
-        return KeyColumns.of(entry, ParquetSchemaUtil.convertAndPrune(reader.identify(stored.footer(), entry)), reader.schema());
+        return KeyColumns.of(
+                entry, ParquetSchemaUtil.convertAndPrune(reader.identify(stored.footer(), entry)), reader.schema());
     }
 
     @Override

@@ -30,7 +30,8 @@ final class ReadAhead implements ReaderProcess.Caller {
     static void decode(RowFile.Context context, List<RowFile> files) {
         ReadAhead ahead = new ReadAhead(context);
         ReadRequest.Builder request = ReadRequest.newBuilder().setReading(ReadRequest.Reading.WHOLE_ROWS);
-        int maxRows = MAX_VALUES / Math.max(1, context.layout().schema().columns().size());
+        int maxRows =
+                MAX_VALUES / Math.max(1, context.layout().schema().columns().size());
         for (RowFile file : files) {
             if (file.isHeldWhole() && file.entry().getRecordCount() <= maxRows) {
                 ahead.unanswered.add(file);

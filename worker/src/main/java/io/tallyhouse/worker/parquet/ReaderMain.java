@@ -68,7 +68,8 @@ public final class ReaderMain {
     }
 
     /** An error, such as running out of memory, ends the process, and the parent takes that for an answer. */
-    private Cue.Builder answer(ReadRequest request, ReadRequest.File stored, TableLayout layout, RowReader reader) throws IOException {
+    private Cue.Builder answer(ReadRequest request, ReadRequest.File stored, TableLayout layout, RowReader reader)
+            throws IOException {
         FileEntry entry = stored.getEntry();
         RangedInputStream content = new RangedInputStream(
                 entry.getPath(), entry.getSizeBytes(), (offset, length) -> fetch(stored.getHead(), offset, length));

@@ -2,7 +2,6 @@ package io.tallyhouse.worker.parquet;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.worker.parquet.proto.Cue;
 import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
