@@ -1,6 +1,7 @@
 package io.tallyhouse.worker;
 
 import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,11 +14,14 @@ public final class Calls {
     private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
 
     public <T> T watch(Class<T> type, T real) {
-        return Reflection.newProxy(type, (_, method, arguments) -> {
+        return Reflection.newProxy(type, (proxy, method, arguments) -> {
             announce("before " + method.getName());
             Object result;
             try {
-                result = method.invoke(real, arguments);
+                // Reading many objects then shows as the read of each, between which a test can act.
+                result = method.getName().equals("readAll")
+                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                        : method.invoke(real, arguments);
             } catch (InvocationTargetException thrown) {
                 throw thrown.getCause();
             }

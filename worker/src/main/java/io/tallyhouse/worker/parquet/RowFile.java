@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * but with strings as bytes, or throws {@link UnreadableFileException}, perhaps after some of them.
  */
 public final class RowFile implements RowSource {
-    private static final int HEAD_BYTES = 64 << 10;
+    static final int HEAD_BYTES = 64 << 10;
 
     /** What the files of one job share. */
     record Context(TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {}

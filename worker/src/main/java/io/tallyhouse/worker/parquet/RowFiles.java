@@ -9,6 +9,9 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.store.SizedVersion;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
@@ -16,7 +19,8 @@ import java.util.stream.IntStream;
 
 /** Opens one table's Parquet files, for one job on one thread. */
 public final class RowFiles {
-    private static final int FILES_AT_ONCE = 32;
+    private static final int FILES_AT_ONCE = 128;
+    private static final int HEADS_AT_ONCE = 32;
 
     private final ObjectStore store;
     private final TableId table;
@@ -44,13 +48,45 @@ public final class RowFiles {
     }
 
     private List<RowFile> fetch(List<FileEntry> files) {
-        List<Optional<StoredObject>> objects = store.statAll(files.stream()
-                .map(file -> TablePaths.key(table, file.getPath()))
+        Iterator<ByteString> small = readWhole(files.stream().filter(RowFiles::isSmall).toList()).iterator();
+        Iterator<RowFile> large = readHeads(files.stream().filter(file -> !isSmall(file)).toList()).iterator();
+        return files.stream()
+                .map(file -> isSmall(file) ? held(file, small.next()) : large.next())
+                .toList();
+    }
+
+    private static boolean isSmall(FileEntry file) {
+        return file.getSizeBytes() <= RowFile.HEAD_BYTES;
+    }
+
+    private List<ByteString> readWhole(List<FileEntry> files) {
+        return store.readAll(files.stream()
+                .map(file -> new SizedVersion(key(file), file.getWriteId(), file.getSizeBytes()))
                 .toList());
+    }
+
+    private RowFile held(FileEntry file, ByteString bytes) {
+        return new RowFile(
+                context,
+                file,
+                bytes.size(),
+                (offset, length) -> bytes.substring((int) offset).newInput());
+    }
+
+    private List<RowFile> readHeads(List<FileEntry> files) {
+        if (files.isEmpty()) {
+            return List.of();
+        }
+        List<Optional<StoredObject>> objects =
+                store.statAll(files.stream().map(this::key).toList());
         return IntStream.range(0, files.size())
                 .boxed()
-                .gather(Gatherers.mapConcurrent(FILES_AT_ONCE, index -> open(files.get(index), objects.get(index))))
+                .gather(Gatherers.mapConcurrent(HEADS_AT_ONCE, index -> open(files.get(index), objects.get(index))))
                 .toList();
+    }
+
+    private String key(FileEntry file) {
+        return TablePaths.key(table, file.getPath());
     }
 
     private RowFile open(FileEntry file, Optional<StoredObject> found) {

@@ -301,17 +301,17 @@ class CompactionTest {
 
     @Test
     void renewsItsPinWhileTheSnapshotThatItStartedFromExpires() {
-        table.appendEach(0, 4 * 32);
-        AtomicLong nextId = new AtomicLong(128);
-        worker.calls.on("before statAll", () -> {
+        table.appendEach(0, Tiers.MAX_INPUTS);
+        AtomicLong nextId = new AtomicLong(Tiers.MAX_INPUTS);
+        worker.calls.on("before readAll", () -> {
             table.append(nextId.getAndIncrement());
             warehouse.advance(Duration.ofSeconds(40));
             warehouse.memory.tidy();
         });
         worker.compactor.compact(table.id);
 
-        assertThat(table.head().getFloor()).isGreaterThan(128);
-        assertThat(table.dataFiles()).extracting(FileEntry::getRecordCount).contains(128L);
+        assertThat(table.head().getFloor()).isGreaterThan(Tiers.MAX_INPUTS);
+        assertThat(table.dataFiles()).extracting(FileEntry::getRecordCount).contains((long) Tiers.MAX_INPUTS);
         assertThat(table.ids()).isEqualTo(range(0, nextId.get()));
     }
 
