@@ -26,6 +26,7 @@ public final class PinnedHead implements AutoCloseable {
     private final Duration lease;
     private final Pin pin;
     private Instant renewedAt;
+    private boolean handedOver;
 
     public PinnedHead(Pins pins, InstantSource clock, TableId table) {
         this.pins = pins;
@@ -60,8 +61,17 @@ public final class PinnedHead implements AutoCloseable {
         return true;
     }
 
+    /** Returns the pin's number, and leaves its release to the caller. */
+    public long handOver() {
+        handedOver = true;
+        return pin.getNumber();
+    }
+
     @Override
     public void close() {
+        if (handedOver) {
+            return;
+        }
         try {
             pins.release(table, pin.getNumber());
         } catch (RequestException problem) {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
@@ -152,10 +153,11 @@ final class ShardUpkeep implements Upkeep {
     }
 
     @Override
-    public void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again) {
+    public void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {
         TableCommand.FinishCompaction.Builder finish =
                 TableCommand.FinishCompaction.newBuilder().setThroughSnapshot(throughSnapshot);
         again.ifPresent(wait -> finish.setAgainMs(wait.toMillis()));
+        pin.ifPresent(finish::setPin);
         shards.execute(command(target(table)).setFinishCompaction(finish));
     }
 

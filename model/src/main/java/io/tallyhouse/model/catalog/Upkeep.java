@@ -5,6 +5,7 @@ import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -51,6 +52,10 @@ public interface Upkeep {
 
     void finishSweep(TableId table, Fence fence);
 
-    /** Sets {@code Head.compacted_through}. The chore is next due after {@code again}, or when enough files arrive. */
-    void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again);
+    /**
+     * Sets {@code Head.compacted_through}. The chore is next due after {@code again}, or when enough files arrive.
+     *
+     * @param pin is released, which spares the turn an entry in the log
+     */
+    void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin);
 }

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -41,7 +42,11 @@ public final class Compactor {
 
     private static final Duration AFTER_CONFLICT = Duration.ofSeconds(2);
 
-    private record Progress(long throughSnapshot, Outcome outcome) {}
+    private record Progress(long throughSnapshot, Outcome outcome, OptionalLong pin) {
+        Progress(long throughSnapshot, Outcome outcome) {
+            this(throughSnapshot, outcome, OptionalLong.empty());
+        }
+    }
 
     private final Job.Context context;
     private final Catalog catalog;
@@ -77,7 +82,7 @@ public final class Compactor {
             case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
             case UNFINISHED -> Optional.of(Duration.ZERO);
         };
-        catalog.upkeep().finishCompaction(table, progress.throughSnapshot(), again);
+        catalog.upkeep().finishCompaction(table, progress.throughSnapshot(), again, progress.pin());
     }
 
     private Progress turn(TableId table, Head head) {
@@ -115,7 +120,7 @@ public final class Compactor {
                 through = Math.min(through, partition.getValue() - 1);
             }
         }
-        return new Progress(through, overall);
+        return new Progress(through, overall, OptionalLong.of(job.handOverPin()));
     }
 
     private Outcome erase(TableId table) {

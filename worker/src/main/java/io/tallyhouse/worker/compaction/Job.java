@@ -150,6 +150,10 @@ final class Job implements AutoCloseable {
                 .toList();
     }
 
+    long handOverPin() {
+        return pin.handOver();
+    }
+
     @Override
     public void close() {
         pin.close();

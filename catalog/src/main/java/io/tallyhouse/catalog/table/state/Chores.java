@@ -38,6 +38,9 @@ final class Chores {
     }
 
     static void finishCompaction(TableEdit table, TableCommand.FinishCompaction finish) {
+        if (finish.getPin() > 0) {
+            Leases.release(table, finish.getPin());
+        }
         long through = Math.min(finish.getThroughSnapshot(), table.head().getSnapshotId());
         table.editHead().setCompactedThrough(Math.max(table.head().getCompactedThrough(), through));
         table.row
