@@ -2,15 +2,15 @@ package io.tallyhouse.worker.parquet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.model.store.StoredObject;
-import com.google.protobuf.ByteString;
 import io.tallyhouse.model.store.SizedVersion;
+import io.tallyhouse.model.store.StoredObject;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -48,8 +48,11 @@ public final class RowFiles {
     }
 
     private List<RowFile> fetch(List<FileEntry> files) {
-        Iterator<ByteString> small = readWhole(files.stream().filter(RowFiles::isSmall).toList()).iterator();
-        Iterator<RowFile> large = readHeads(files.stream().filter(file -> !isSmall(file)).toList()).iterator();
+        Iterator<ByteString> small =
+                readWhole(files.stream().filter(RowFiles::isSmall).toList()).iterator();
+        Iterator<RowFile> large = readHeads(
+                        files.stream().filter(file -> !isSmall(file)).toList())
+                .iterator();
         return files.stream()
                 .map(file -> isSmall(file) ? held(file, small.next()) : large.next())
                 .toList();
