@@ -303,13 +303,15 @@ class CompactionTest {
     void renewsItsPinWhileTheSnapshotThatItStartedFromExpires() {
         table.appendEach(0, Tiers.MAX_INPUTS);
         AtomicLong nextId = new AtomicLong(Tiers.MAX_INPUTS);
-        worker.calls.on("before readAll", () -> {
+        Runnable stall = () -> {
             table.append(nextId.getAndIncrement());
             warehouse.advance(Duration.ofSeconds(40));
             warehouse.memory.tidy();
-        });
+        };
+        List.of("after files", "before readAll", "before put").forEach(moment -> worker.calls.on(moment, stall));
         worker.compactor.compact(table.id);
 
+        assertThat(nextId.get() - Tiers.MAX_INPUTS).as("stalls").isGreaterThanOrEqualTo(4);
         assertThat(table.head().getFloor()).isGreaterThan(Tiers.MAX_INPUTS);
         assertThat(table.dataFiles()).extracting(FileEntry::getRecordCount).contains((long) Tiers.MAX_INPUTS);
         assertThat(table.ids()).isEqualTo(range(0, nextId.get()));
