@@ -19,7 +19,7 @@ public final class Calls {
             Object result;
             try {
                 // Reading many objects then shows as the read of each, between which a test can act.
-                result = method.getName().equals("readAll")
+                result = List.of("readAll", "readWhole").contains(method.getName())
                         ? InvocationHandler.invokeDefault(proxy, method, arguments)
                         : method.invoke(real, arguments);
             } catch (InvocationTargetException thrown) {
