@@ -440,14 +440,7 @@ paths:
       responses:
         '200':
           description: Committed
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [snapshot-id, rows]
-                properties:
-                  snapshot-id: {type: integer, format: int64}
-                  rows: {type: integer, format: int64}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Appended'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/head:
     parameters:
@@ -552,6 +545,23 @@ paths:
         '200':
           description: Delete files come first. Every page is of the same snapshot
           content: {application/json: {schema: {$ref: '#/components/schemas/Files'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [tables]
+      summary: Store and commit one Parquet file, all of its rows or none
+      description: It needs no field ids or statistics, and may span partitions. See api.md.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        required: true
+        content:
+          application/vnd.apache.parquet: {schema: {type: string, format: binary}}
+      responses:
+        '200':
+          description: Committed
+          headers: {Tallyhouse-Leader: {$ref: '#/components/headers/Tallyhouse-Leader'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Appended'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/edits:
     parameters:
@@ -1774,6 +1784,12 @@ components:
       properties:
         keys: {type: array, items: {type: integer}}
         values: {type: array}
+    Appended:
+      type: object
+      required: [snapshot-id, rows]
+      properties:
+        snapshot-id: {type: integer, format: int64}
+        rows: {type: integer, format: int64}
     Head:
       type: object
       required: [table-uuid, location, shard, snapshot-id, total-records, total-files-size, total-data-files, total-delete-files, oldest-snapshot-id, schema, partition-spec]

@@ -77,7 +77,7 @@ public final class Admission {
         Work work = kind.sized(requestBytes);
         Account account = accounts.of(tenant);
         long cost = work.cost(requestBytes);
-        if (work == Work.INGEST) {
+        if (work == Work.INGEST || work == Work.FILE) {
             // A post ends in a commit, and its tenant needs the same protection as one that sends its own.
             account.checkAndSpend(Limit.COMMITS, 1, nanoTime.getAsLong());
         }

@@ -90,7 +90,7 @@ final class Queues {
     FairQueue of(Work work) {
         return switch (work) {
             case COMMIT -> commits;
-            case STORE, INGEST, RESULT -> store;
+            case STORE, INGEST, FILE, RESULT -> store;
             case QUERY, QUERY_STATE -> queries;
             case DDL -> ddl;
             case LISTING -> listings;

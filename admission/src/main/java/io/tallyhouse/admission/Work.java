@@ -19,6 +19,8 @@ public enum Work {
     PIN(Limit.PINS, 1, 4 << 10, 0, 1),
     SIGN_IN(Limit.TOKENS, 1, 0, 0, 1),
     INGEST(Limit.BYTES, 16 << 10, 1, 0, 1.0 / (256 << 10)),
+    /** A Parquet file to store and commit. */
+    FILE(Limit.BYTES, 16 << 10, 1, 0, 1.0 / (256 << 10)),
     /** Its bytes are charged as they move. */
     STORE(Limit.BYTES, 16 << 10, 0, 0, 1.0 / (256 << 10)),
     QUERY(Limit.QUERIES, 1, 16 << 10, 0, 1),

@@ -3,6 +3,7 @@ package io.tallyhouse.client;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.data.parquet.FileShape;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.data.partition.Partitioner;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -30,6 +32,9 @@ final class RowUploads implements AutoCloseable {
     private static final int ROW_GROUP_BYTES = 8 << 20;
     private static final long MAX_FILE_BYTES = 128 << 20;
 
+    /** Above this, the round trip that one call saves is a small part of the write. */
+    private static final long SMALL_FILE_BYTES = 1 << 20;
+
     private record Open(Path local, Partition partition, RowWriter writer) {}
 
     private final Layout layout;
@@ -44,14 +49,15 @@ final class RowUploads implements AutoCloseable {
         HadoopClasses.initialize();
     }
 
-    List<DataFile> write(Iterable<? extends Record> rows) throws IOException {
+    /** Uploads only the files that fill up, or must make room for others. */
+    void add(Iterable<? extends Record> rows) throws IOException {
         Types.StructType columns = layout.schema().asStruct();
         Partitioner partitioner = new Partitioner(layout.spec());
         RowCheck check = new RowCheck(layout.schema());
         for (Record record : rows) {
             check.accept(record);
             StructLike row = Records.toRow(columns, record);
-            Partition partition = partitioner.of(Records.withText(columns, row));
+            Partition partition = partitioner.of(row);
             Open file = openByLastUse.get(partition);
             if (file == null) {
                 file = open(partition);
@@ -61,6 +67,23 @@ final class RowUploads implements AutoCloseable {
                 upload(openByLastUse.pollLastEntry().getValue());
             }
         }
+    }
+
+    /** The one file that holds all the rows, if it is small, and the server could commit it without decoding it. */
+    Optional<byte[]> takeSmallFile() throws IOException {
+        if (!uploaded.isEmpty()
+                || openByLastUse.size() != 1
+                || openByLastUse.firstEntry().getValue().writer.sizeBytes() > SMALL_FILE_BYTES
+                || !FileShape.showsInFooters(layout.spec())) {
+            return Optional.empty();
+        }
+        Open file = openByLastUse.pollFirstEntry().getValue();
+        file.writer.finish();
+        return Optional.of(Files.readAllBytes(file.local));
+    }
+
+    /** Uploads the remaining files, and returns all. */
+    List<DataFile> finish() throws IOException {
         while (!openByLastUse.isEmpty()) {
             upload(openByLastUse.pollFirstEntry().getValue());
         }

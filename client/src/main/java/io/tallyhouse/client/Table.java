@@ -9,6 +9,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.events.Receipt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -38,13 +39,18 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.UUIDUtil;
 
 /** One table under one name. Once it is renamed or dropped, calls fail, even if another table takes the name. */
 public final class Table {
     private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
 
+    /** The server may have to rewrite a file, which is no reason to try another node. */
+    private static final Duration REWRITING_TIME = Duration.ofSeconds(10);
+
     private final Tenant tenant;
     private final Rest rest;
+    private final Rest patient;
     private final TableIdentifier name;
     private final Route route;
     private final Storage storage;
@@ -53,6 +59,7 @@ public final class Table {
     Table(Tenant tenant, Rest rest, TableIdentifier name, Layout layout) {
         this.tenant = tenant;
         this.rest = rest;
+        this.patient = rest.allowing(REWRITING_TIME);
         this.name = name;
         this.route = tenant.route(name).with("table-uuid", layout.uuid());
         this.layout = layout;
@@ -133,15 +140,37 @@ public final class Table {
     /** Uploads rows as Parquet with field ids and statistics, a file or more for each partition. It commits nothing. */
     public List<DataFile> write(Iterable<? extends Record> rows) {
         try (RowUploads uploads = new RowUploads(layout, storage)) {
-            return uploads.write(rows);
+            uploads.add(rows);
+            return uploads.finish();
         } catch (IOException failed) {
-            throw new UncheckedIOException("cannot write a local Parquet file", failed);
+            throw unwritable(failed);
         }
     }
 
-    /** Writes and commits rows, and returns the new snapshot's id. */
+    /** Writes and commits rows, and returns the new snapshot's id. If they make one small file, that takes one request. */
     public long append(Iterable<? extends Record> rows) {
-        return commit(Commit.append(write(rows)));
+        try (RowUploads uploads = new RowUploads(layout, storage)) {
+            uploads.add(rows);
+            Optional<byte[]> small = uploads.takeSmallFile();
+            return small.isPresent()
+                    ? post(rest, small.get(), UUIDUtil.generateUuidV7()).snapshotId()
+                    : commit(Commit.append(uploads.finish()));
+        } catch (IOException failed) {
+            throw unwritable(failed);
+        }
+    }
+
+    /**
+     * Stores and commits the rows of a Parquet file from any writer. After {@code UNKNOWN}, call again with the same bytes
+     * and key.
+     */
+    public Receipt appendFile(byte[] parquet, UUID key) {
+        return post(patient, parquet, key);
+    }
+
+    private Receipt post(Rest caller, byte[] parquet, UUID key) {
+        JsonNode reply = caller.send("POST", route.to("files"), parquet, Resend.WITH_KEY, key);
+        return new Receipt(snapshotId(reply), reply.required("rows").asLong());
     }
 
     /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
@@ -242,6 +271,10 @@ public final class Table {
             throw Failure.NO_SUCH_TABLE.because(name + " is now the name of another table");
         }
         layout = seen;
+    }
+
+    private static UncheckedIOException unwritable(IOException failed) {
+        return new UncheckedIOException("cannot write a local Parquet file", failed);
     }
 
     private static long snapshotId(JsonNode reply) {

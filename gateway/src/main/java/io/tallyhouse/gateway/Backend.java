@@ -31,6 +31,17 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
         });
     }
 
+    /** As {@link #onTable}, but a {@code table-uuid} needs no look-up, so a resend finds its answer even after a rename. */
+    public <T> T onPostedTable(Request request, Function<TableRef, T> call) {
+        Optional<String> uuid = request.query("table-uuid");
+        if (uuid.isEmpty()) {
+            return onTable(request, call);
+        }
+        TableName name = request.tableName();
+        return call.apply(new TableRef(
+                request.tenant().tableWithUuid(uuid.get()).orElseThrow(() -> Kind.TABLE.missing(name)), name));
+    }
+
     /** Runs a change to the definition of the table or view that the path names, with an entry in the audit log. */
     public <T> T audited(Request request, String action, String detail, Supplier<T> change) {
         TableName name = request.tableName();

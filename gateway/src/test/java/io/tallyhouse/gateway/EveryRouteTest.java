@@ -9,6 +9,7 @@ import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.gateway.routes.EventRoutes;
+import io.tallyhouse.gateway.routes.FileRoutes;
 import io.tallyhouse.gateway.routes.MembershipRoutes;
 import io.tallyhouse.gateway.routes.RebuildRoutes;
 import io.tallyhouse.iceberg.IcebergService;
@@ -31,6 +32,7 @@ class EveryRouteTest {
             Map.of(),
             (backend, store) -> List.of(
                     new EventRoutes(backend, new NoEvents(backend), Duration.ofHours(1)),
+                    new FileRoutes(backend, new NoEvents(backend), (_, response) -> response),
                     new AuditRoutes(_ -> Map.of(), List::of),
                     new RebuildRoutes(new FixedMembership()),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),

@@ -2,14 +2,22 @@ package io.tallyhouse.gateway;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
+import io.tallyhouse.model.events.FileSink;
 import io.tallyhouse.model.events.Receipt;
 import java.util.Optional;
 
 /** Checks the table's name, as ingest does, and then refuses the events. */
-record NoEvents(Backend backend) implements EventSink {
+record NoEvents(Backend backend) implements EventSink, FileSink {
+    @Override
+    public Receipt append(TableRef table, byte[] parquet, Optional<RequestKey> key) {
+        backend.catalog().tables().head(table);
+        throw Failure.INVALID.because("there is no file");
+    }
+
     @Override
     public Receipt append(TableRef table, EventPost post) {
         backend.catalog().tables().head(table);

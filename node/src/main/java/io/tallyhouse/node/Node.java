@@ -28,6 +28,7 @@ import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.AuditRoutes;
 import io.tallyhouse.gateway.routes.EventRoutes;
+import io.tallyhouse.gateway.routes.FileRoutes;
 import io.tallyhouse.gateway.routes.MembershipRoutes;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
@@ -52,6 +53,7 @@ import io.tallyhouse.transport.NettyTransport;
 import io.tallyhouse.transport.Transport;
 import io.tallyhouse.worker.Maintenance;
 import io.tallyhouse.worker.audit.Audit;
+import io.tallyhouse.worker.ingest.FileIngest;
 import io.tallyhouse.worker.ingest.Ingest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -199,14 +201,16 @@ final class Node implements AutoCloseable {
                 clock,
                 admission);
 
+        NodeView view = view(cluster, groups, store);
         own(Gateway.start(
                 config.httpListenAddress(),
                 backend,
-                view(cluster, groups, store),
+                view,
                 security,
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
+                        new FileRoutes(backend, own(new FileIngest(catalog, objects, metrics)), view::namingLeader),
                         new QueryRoutes(backend, queries, new Paging(config.secret())),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),

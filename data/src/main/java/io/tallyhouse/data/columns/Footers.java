@@ -5,7 +5,6 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,11 +19,9 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
 import shaded.parquet.org.apache.thrift.protocol.TProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * Reads the columns of a tenant's file inside a node. Parquet's own reader allocates whatever a length in the file says,
@@ -38,7 +35,6 @@ public final class Footers {
     /** The schema comes first in a footer. */
     private static final int MAX_SCHEMA_BYTES = 4 << 20;
 
-    private static final int MAX_NODES = 100_000;
     private static final int MAX_SKIPPED_DEPTH = 16;
     private static final byte END_OF_STRUCT = 0;
 
@@ -77,8 +73,7 @@ public final class Footers {
     }
 
     private static List<StoredColumn.Node> nodes(byte[] footer) throws TException {
-        TProtocol thrift = new TCompactProtocol(
-                new TIOStreamTransport(new ByteArrayInputStream(footer)), footer.length, MAX_NODES);
+        TProtocol thrift = BoundedThrift.of(ByteBuffer.wrap(footer));
         thrift.readStructBegin();
         TField field = thrift.readFieldBegin();
         while (field.id != FileMetaData._Fields.SCHEMA.getThriftFieldId()) {

@@ -8,17 +8,28 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.apache.iceberg.Accessor;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** Gives rows their partitions under one spec. Values are in Iceberg's internal types, and a string may be its UTF-8. */
 public final class Partitioner {
-    private record Field(int position, Accessor<StructLike> source, Derivation derivation, Type type, String name) {}
+    private record Field(int position, List<Integer> path, Derivation derivation, Type type, String name) {
+        /** Iceberg's accessors would insist that a string is text. */
+        @Nullable
+        Object source(StructLike row) {
+            Object value = row;
+            for (int step = 0; step < path.size() && value != null; step++) {
+                value = ((StructLike) value).get(path.get(step), Object.class);
+            }
+            return value;
+        }
+    }
 
     private final int size;
     private final List<Field> fields = new ArrayList<>();
@@ -31,7 +42,7 @@ public final class Partitioner {
             if (!field.transform().isVoid()) {
                 fields.add(new Field(
                         position,
-                        spec.schema().accessorForField(field.sourceId()),
+                        path(spec.schema().asStruct(), field.sourceId()),
                         new Derivation(field.transform(), spec.schema().findType(field.sourceId())),
                         spec.partitionType().fields().get(position).type(),
                         field.name()));
@@ -43,9 +54,7 @@ public final class Partitioner {
     public Partition of(StructLike row) {
         Partition partition = empty();
         for (Field field : fields) {
-            partition
-                    .values()
-                    .set(field.position(), derive(field, field.source().get(row)));
+            partition.values().set(field.position(), derive(field, field.source(row)));
         }
         return partition;
     }
@@ -57,6 +66,18 @@ public final class Partitioner {
             partition.values().set(field.position(), derive(field, sources.apply(field.position())));
         }
         return partition;
+    }
+
+    /** The positions that lead through structs to a column, or none if it is not there. */
+    private static List<Integer> path(Types.StructType struct, int fieldId) {
+        for (int position = 0; position < struct.fields().size(); position++) {
+            Types.NestedField field = struct.fields().get(position);
+            List<Integer> inside = field.type() instanceof Types.StructType inner ? path(inner, fieldId) : List.of();
+            if (field.fieldId() == fieldId || !inside.isEmpty()) {
+                return Stream.concat(Stream.of(position), inside.stream()).toList();
+            }
+        }
+        return List.of();
     }
 
     private Partition empty() {

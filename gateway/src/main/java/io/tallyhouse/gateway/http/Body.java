@@ -28,8 +28,7 @@ final class Body {
     private int lastBytes;
     private int size;
 
-    /** Returns what the new bytes would add to a JSON tree, beyond their text. */
-    long append(ByteBuf content) {
+    void append(ByteBuf content) {
         int added = content.readableBytes();
         if (lastBytes >= BLOCK_BYTES) {
             earlier.add(ByteBuffer.wrap(last, 0, lastBytes));
@@ -40,12 +39,16 @@ final class Body {
             last = Arrays.copyOf(last, 2 * lastBytes + added);
         }
         content.readBytes(last, lastBytes, added);
-        long treeBytes = 0;
-        for (int index = lastBytes; index < lastBytes + added; index++) {
-            treeBytes += TREE_BYTES[Byte.toUnsignedInt(last[index])];
-        }
         lastBytes += added;
         size += added;
+    }
+
+    /** What the bytes of the last {@link #append} would add to a JSON tree, beyond their text. */
+    long treeBytesOfLast(int added) {
+        long treeBytes = 0;
+        for (int index = lastBytes - added; index < lastBytes; index++) {
+            treeBytes += TREE_BYTES[Byte.toUnsignedInt(last[index])];
+        }
         return treeBytes;
     }
 

@@ -64,7 +64,8 @@ final class Exchange {
             return;
         }
         checkSize((long) body.size() + added);
-        long treeBytes = body.append(content);
+        body.append(content);
+        long treeBytes = route.work() == Work.FILE ? 0 : body.treeBytesOfLast(added);
         // A stranger's is never parsed as JSON. So the strangers that a node admits cannot fill their shared part.
         charge(route.audience() == Audience.ANYONE ? added : (long) added * BODY_WEIGHT + treeBytes);
     }

@@ -31,6 +31,7 @@ final class RouteWork {
             case "{table}" -> method.equals(HttpMethod.POST) ? Work.ENGINE_COMMIT : Work.DDL;
             case "restore" -> Work.RESTORE;
             case "events" -> Work.INGEST;
+            case "files" -> Work.FILE;
             case "plan", "tasks" -> Work.LISTING;
             case "metrics" -> Work.READ;
             case "pins", "renew", "{pin-id}" -> Work.PIN;

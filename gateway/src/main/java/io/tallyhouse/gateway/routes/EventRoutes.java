@@ -17,9 +17,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
-import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
@@ -48,17 +46,11 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
                 UnsafeByteOperations.unsafeWrap(request.body()),
                 options,
                 request.requestKey(() -> options.fingerprint(request.body())));
-        Receipt receipt = request.query("table-uuid")
-                .map(uuid -> appendByUuid(request, uuid, post))
-                .orElseGet(() -> appendByName(request, post));
+        Receipt receipt = request.query("table-uuid").isPresent()
+                ? backend.onPostedTable(request, table -> sink.append(table, post))
+                : appendByName(request, post);
         return Response.json(
                 Json.object().put("snapshot-id", receipt.snapshotId()).put("rows", receipt.rows()));
-    }
-
-    /** With no look-up of the name, a resend finds its first answer even after a rename. */
-    private Receipt appendByUuid(Request request, String uuid, EventPost post) {
-        TableId id = request.tenant().tableWithUuid(uuid).orElseThrow(() -> Kind.TABLE.missing(request.tableName()));
-        return sink.append(new TableRef(id, request.tableName()), post);
     }
 
     private Receipt appendByName(Request request, EventPost post) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.node.client;
 
-import io.tallyhouse.client.Commit;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +18,7 @@ public final class AppendCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        options.onTable(input.table, table -> printSnapshotId(table.commit(Commit.append(input.upload(table)))));
+        options.onTable(input.table, table -> printSnapshotId(input.give(table, table::append)));
         return 0;
     }
 }

@@ -19,7 +19,8 @@ public final class WriteCommand extends ClientCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         options.onTable(
-                input.table, table -> input.upload(table).forEach(file -> print(FileLines.line(file, table.spec()))));
+                input.table,
+                table -> input.give(table, table::write).forEach(file -> print(FileLines.line(file, table.spec()))));
         return 0;
     }
 }

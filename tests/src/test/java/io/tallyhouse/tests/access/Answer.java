@@ -16,6 +16,10 @@ import java.util.Map;
 /** All that a caller can see of a reply. */
 record Answer(int status, String body, HttpHeaders headers) {
     static Answer to(String method, URI url, Map<String, List<String>> headers, String body) {
+        return to(method, url, headers, body.getBytes(UTF_8));
+    }
+
+    static Answer to(String method, URI url, Map<String, List<String>> headers, byte[] body) {
         try {
             HttpResponse<String> reply = RawHttp.send(method, url, headers, body);
             return new Answer(reply.statusCode(), reply.body(), reply.headers());

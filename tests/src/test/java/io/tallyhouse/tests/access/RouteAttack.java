@@ -154,6 +154,6 @@ record RouteAttack(Operation operation, Sample sample, Cast cast) {
                 request.method(),
                 URI.create(node.url() + Sample.fill(request.target(), values)),
                 headers,
-                Sample.fill(request.body(), values));
+                request.filledBody(values));
     }
 }

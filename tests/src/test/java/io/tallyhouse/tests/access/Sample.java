@@ -1,5 +1,8 @@
 package io.tallyhouse.tests.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhouse.tests.harness.Events;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,6 +36,10 @@ record Sample(String method, String target, int status, String body) {
 
     Sample withQuery(String pair) {
         return new Sample(method, target + (target.contains("?") ? "&" : "?") + pair, status, body);
+    }
+
+    byte[] filledBody(UnaryOperator<String> values) {
+        return body.equals("PARQUET") ? Events.parquet(3) : fill(body, values).getBytes(UTF_8);
     }
 
     static String fill(String text, UnaryOperator<String> values) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.harness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,9 +30,14 @@ public final class RawHttp {
 
     public static HttpResponse<String> send(String method, URI url, Map<String, List<String>> headers, String body)
             throws IOException, InterruptedException {
+        return send(method, url, headers, body.getBytes(UTF_8));
+    }
+
+    public static HttpResponse<String> send(String method, URI url, Map<String, List<String>> headers, byte[] body)
+            throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .timeout(TestCluster.PATIENCE)
-                .method(method, HttpRequest.BodyPublishers.ofString(body));
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         headers.forEach((name, values) -> {
             if (!name.equals("Host")) {
                 request.header(name, values.getFirst());

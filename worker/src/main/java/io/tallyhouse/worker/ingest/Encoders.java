@@ -43,7 +43,7 @@ final class Encoders implements AutoCloseable {
             postBytes += bytes;
             if (postBytes > LARGE_BYTES) {
                 throw Failure.TOO_LARGE.because(
-                        "as rows, the events take over %d MiB; send fewer at once".formatted(LARGE_BYTES >> 20));
+                        "as rows, the post takes over %d MiB; send fewer at once".formatted(LARGE_BYTES >> 20));
             }
             if (usedBytes > SMALL_BYTES && !isLarge) {
                 large.acquireUninterruptibly();

@@ -1,0 +1,217 @@
+package io.tallyhouse.data.parquet;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.data.parquet.ColumnFit.Leaf;
+import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.data.partition.Partitioner;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Bounds;
+import io.tallyhouse.model.catalog.TableLayout;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsModes;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.BinaryUtil;
+import org.apache.iceberg.util.UnicodeUtil;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What holds for all posted files that have certain columns, under one definition of a table. It tells from a footer alone
+ * whether such a file can be committed as it is. It is immutable, and worth keeping for the next file.
+ */
+public final class FileShape {
+    /** Those that every engine reads. */
+    private static final Set<CompressionCodec> CODECS = Set.of(
+            CompressionCodec.UNCOMPRESSED, CompressionCodec.SNAPPY, CompressionCodec.GZIP, CompressionCodec.ZSTD);
+
+    private static final Set<Encoding> ENCODINGS = Set.of(
+            Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED);
+
+    private final boolean isStandard;
+    private final List<Leaf> leaves;
+    private final int specId;
+    private final List<PartitionField> partitionFields;
+    private final Partitioner partitioner;
+
+    /** Refuses columns that do not fit the table. */
+    public FileShape(PostedFooter footer, TableLayout layout) {
+        ColumnFit fit = ColumnFit.of(footer.schema(), layout);
+        this.isStandard = fit.isStandard();
+        this.leaves = List.copyOf(fit.leaves());
+        this.specId = layout.defaultSpec().specId();
+        this.partitionFields = layout.defaultSpec().fields();
+        this.partitioner = new Partitioner(layout.defaultSpec());
+    }
+
+    /** The layout to decode the file's rows with. */
+    public static TableLayout forDecoding(PostedFooter footer, TableLayout layout) {
+        return ColumnFit.naming(footer.schema(), layout);
+    }
+
+    /** Whether a footer with statistics shows the partition of any file that has only one. */
+    public static boolean showsInFooters(PartitionSpec spec) {
+        return spec.fields().stream()
+                .allMatch(field -> field.transform().isVoid()
+                        || (field.transform().preservesOrder()
+                                && !isFloating(spec.schema().findType(field.sourceId()))));
+    }
+
+    /** Empty if the file's rows must be decoded and written anew. */
+    public Optional<DataFile> describe(PostedFooter footer, String location) {
+        if (!isStandard || footer.hasEmptyGroups() || !footer.groups().stream().allMatch(FileShape::isWidelyRead)) {
+            return Optional.empty();
+        }
+        List<FooterColumn> columns = new ArrayList<>(leaves.size());
+        for (Leaf leaf : leaves) {
+            FooterColumn column = FooterColumn.of(footer, leaf.position(), leaf.type(), leaf.mayBeNull());
+            if ((leaf.provesPresence() && column.nulls() != 0) || isOutOfRange(column, leaf.type())) {
+                return Optional.empty();
+            }
+            columns.add(column);
+        }
+        return partition(columns, footer.rows())
+                .map(partition -> new MeasuredFile(
+                        location,
+                        specId,
+                        partition,
+                        footer.fileBytes(),
+                        metrics(columns, footer.rows()),
+                        footer.groups().stream()
+                                .map(group -> PostedFooter.start(group.columns.getFirst().meta_data))
+                                .sorted()
+                                .toList()));
+    }
+
+    private static boolean isWidelyRead(RowGroup group) {
+        for (ColumnChunk chunk : group.columns) {
+            if (!CODECS.contains(chunk.meta_data.codec) || !ENCODINGS.containsAll(chunk.meta_data.encodings)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isOutOfRange(FooterColumn column, Type type) {
+        return (type instanceof Types.TimeType || type instanceof Types.DecimalType)
+                && column.lower() != null
+                && column.upper() != null
+                && !(isInRange(FooterColumn.value(column.lower(), type), type)
+                        && isInRange(FooterColumn.value(column.upper(), type), type));
+    }
+
+    /** Parquet can hold times and decimals that their column cannot. */
+    public static boolean isInRange(Object value, Type type) {
+        return switch (type) {
+            case Types.TimeType _ -> Bounds.isTimeOfDay((Long) value);
+            case Types.DecimalType decimal -> ((BigDecimal) value).precision() <= decimal.precision();
+            default -> true;
+        };
+    }
+
+    /** All rows lie between the bounds, so under transforms that keep the order they share the bounds' partition. */
+    private Optional<Partition> partition(List<FooterColumn> columns, long rows) {
+        @Nullable Object[] least = new Object[partitionFields.size()];
+        @Nullable Object[] greatest = new Object[partitionFields.size()];
+        for (int position = 0; position < least.length; position++) {
+            PartitionField field = partitionFields.get(position);
+            int index = indexOf(field.sourceId());
+            if (field.transform().isVoid() || index < 0 || columns.get(index).nulls() == rows) {
+                continue;
+            }
+            FooterColumn column = columns.get(index);
+            Type type = leaves.get(index).type();
+            // A float's bounds leave out its NaNs, and the sign of its zeros.
+            if (column.nulls() != 0
+                    || column.lower() == null
+                    || column.upper() == null
+                    || isFloating(type)
+                    || !(field.transform().preservesOrder() || column.lower().equals(column.upper()))) {
+                return Optional.empty();
+            }
+            least[position] = FooterColumn.value(column.lower(), type);
+            greatest[position] = FooterColumn.value(column.upper(), type);
+        }
+        try {
+            return Optional.of(partitioner.ofSources(position -> least[position]))
+                    .filter(partitioner.ofSources(position -> greatest[position])::equals);
+        } catch (RequestException boundHasNoPartition) {
+            return Optional.empty();
+        }
+    }
+
+    private int indexOf(int fieldId) {
+        for (int index = 0; index < leaves.size(); index++) {
+            if (leaves.get(index).fieldId() == fieldId) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** A footer counts no NaNs, so readers take it that there may be some. */
+    private Metrics metrics(List<FooterColumn> columns, long rows) {
+        Map<Integer, Long> sizes = HashMap.newHashMap(leaves.size());
+        Map<Integer, Long> values = HashMap.newHashMap(leaves.size());
+        Map<Integer, Long> nulls = HashMap.newHashMap(leaves.size());
+        Map<Integer, ByteBuffer> lower = HashMap.newHashMap(leaves.size());
+        Map<Integer, ByteBuffer> upper = HashMap.newHashMap(leaves.size());
+        for (int index = 0; index < leaves.size(); index++) {
+            Leaf leaf = leaves.get(index);
+            FooterColumn column = columns.get(index);
+            if (leaf.mode() instanceof MetricsModes.None) {
+                continue;
+            }
+            sizes.put(leaf.fieldId(), column.bytes());
+            values.put(leaf.fieldId(), rows);
+            if (column.nulls() >= 0) {
+                nulls.put(leaf.fieldId(), column.nulls());
+            }
+            if (column.lower() != null && column.upper() != null && !(leaf.mode() instanceof MetricsModes.Counts)) {
+                lower.put(leaf.fieldId(), shortened(column.lower(), leaf, false));
+                upper.put(leaf.fieldId(), shortened(column.upper(), leaf, true));
+            }
+        }
+        return new Metrics(rows, sizes, values, nulls, Map.of(), lower, upper);
+    }
+
+    /** Null if no shorter value lies above an upper bound. */
+    private static @Nullable ByteBuffer shortened(ByteString bound, Leaf leaf, boolean isUpper) {
+        ByteBuffer bytes = bound.asReadOnlyByteBuffer();
+        if (!(leaf.mode() instanceof MetricsModes.Truncate mode) || bound.size() <= mode.length()) {
+            return bytes;
+        }
+        return switch (leaf.type().typeId()) {
+            case STRING ->
+                Conversions.toByteBuffer(
+                        leaf.type(),
+                        isUpper
+                                ? UnicodeUtil.truncateStringMax(bound.toStringUtf8(), mode.length())
+                                : UnicodeUtil.truncateStringMin(bound.toStringUtf8(), mode.length()));
+            case BINARY ->
+                isUpper
+                        ? BinaryUtil.truncateBinaryMax(bytes, mode.length())
+                        : BinaryUtil.truncateBinaryMin(bytes, mode.length());
+            default -> bytes;
+        };
+    }
+
+    private static boolean isFloating(Type type) {
+        return type instanceof Types.FloatType || type instanceof Types.DoubleType;
+    }
+}

@@ -1,0 +1,114 @@
+package io.tallyhouse.data.parquet;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.model.catalog.BoundOrder;
+import io.tallyhouse.model.catalog.Bounds;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.NaNUtil;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a footer proves of a column that is outside lists and maps. A bound may lie outside the values, as a shortened
+ * string does, and says nothing of NaNs.
+ *
+ * @param nulls negative if a row group does not count them
+ * @param lower in Iceberg's binary form. Both are null unless every row group that may have a value bounds it
+ */
+record FooterColumn(
+        long bytes,
+        long nulls,
+        @Nullable ByteString lower,
+        @Nullable ByteString upper) {
+
+    /** @param mayBeNull by the file's schema */
+    static FooterColumn of(PostedFooter footer, int leaf, Type type, boolean mayBeNull) {
+        BoundOrder order = Bounds.orderOf(type);
+        boolean isBounded = footer.isOrderedByType(leaf);
+        long bytes = 0;
+        long nulls = 0;
+        ByteString lower = null;
+        ByteString upper = null;
+        for (RowGroup group : footer.groups()) {
+            ColumnMetaData chunk = group.columns.get(leaf).meta_data;
+            Statistics statistics = chunk.isSetStatistics() ? chunk.statistics : new Statistics();
+            long nullsHere = mayBeNull ? nulls(statistics, chunk.num_values) : 0;
+            bytes += chunk.total_compressed_size;
+            nulls = nulls < 0 || nullsHere < 0 ? -1 : nulls + nullsHere;
+            if (nullsHere == chunk.num_values) {
+                continue;
+            }
+            // The older fields min and max are in an order that depends on the writer.
+            ByteString least = bound(statistics.min_value, chunk, type, -0.0);
+            ByteString greatest = bound(statistics.max_value, chunk, type, 0.0);
+            if (least == null || greatest == null || Bounds.compare(order, least, greatest) > 0) {
+                isBounded = false;
+            } else {
+                lower = lower == null || Bounds.compare(order, least, lower) < 0 ? least : lower;
+                upper = upper == null || Bounds.compare(order, greatest, upper) > 0 ? greatest : upper;
+            }
+        }
+        return isBounded ? new FooterColumn(bytes, nulls, lower, upper) : new FooterColumn(bytes, nulls, null, null);
+    }
+
+    static Object value(ByteString bound, Type type) {
+        return type.typeId() == Type.TypeID.STRING
+                ? bound.toStringUtf8()
+                : Conversions.fromByteBuffer(type, ByteBuffer.wrap(bound.toByteArray()));
+    }
+
+    private static long nulls(Statistics statistics, long values) {
+        return statistics.isSetNull_count() && statistics.null_count <= values ? statistics.null_count : -1;
+    }
+
+    /** @param zero stands for either zero, since writers do not tell them apart and Iceberg does */
+    private static @Nullable ByteString bound(
+            @Nullable ByteBuffer stored, ColumnMetaData chunk, Type type, double zero) {
+        if (stored == null) {
+            return null;
+        }
+        int width = switch (chunk.type) {
+            case INT32, FLOAT -> Integer.BYTES;
+            case INT64, DOUBLE -> Long.BYTES;
+            default -> -1;
+        };
+        if (width > 0 && stored.remaining() != width) {
+            return null;
+        }
+        ByteString bound = UnsafeByteOperations.unsafeWrap(
+                stored.array(), stored.arrayOffset() + stored.position(), stored.remaining());
+        if (type instanceof Types.DecimalType && width > 0) {
+            ByteBuffer number = stored.slice().order(ByteOrder.LITTLE_ENDIAN);
+            bound = ByteString.copyFrom(BigInteger.valueOf(width == Long.BYTES ? number.getLong() : number.getInt())
+                    .toByteArray());
+        }
+        if (!Bounds.fits(type, bound)) {
+            return null;
+        }
+        return switch (type) {
+            case Types.FloatType _, Types.DoubleType _ -> floating(Bounds.widened(type, bound), type, zero);
+            case Types.DecimalType _ -> ByteString.copyFrom(new BigInteger(bound.toByteArray()).toByteArray());
+            case Types.FixedType fixed -> bound.size() == fixed.length() ? bound : null;
+            default -> Bounds.widened(type, bound);
+        };
+    }
+
+    private static @Nullable ByteString floating(ByteString bound, Type type, double zero) {
+        Number number = (Number) value(bound, type);
+        if (number.doubleValue() != 0) {
+            return NaNUtil.isNaN(number) ? null : bound;
+        }
+        return ByteString.copyFrom(
+                type.typeId() == Type.TypeID.FLOAT
+                        ? Conversions.toByteBuffer(type, (float) zero)
+                        : Conversions.toByteBuffer(type, zero));
+    }
+}

@@ -1,0 +1,131 @@
+"""Files that pyarrow writes, posted in one call and read back by stock PyIceberg."""
+
+import io
+from datetime import UTC, date, datetime, time
+from decimal import Decimal
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.table import Table
+
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in, rows
+
+SCHEMA = pa.schema(
+    [
+        pa.field("id", pa.int64(), nullable=False),
+        ("at", pa.timestamp("us", "UTC")),
+        ("day", pa.date32()),
+        ("clock", pa.time64("us")),
+        ("flag", pa.bool_()),
+        ("ratio", pa.float32()),
+        ("price", pa.decimal128(20, 2)),
+        ("text", pa.string()),
+        ("blob", pa.binary()),
+        ("place", pa.struct([("city", pa.string()), ("floor", pa.int32())])),
+        ("tags", pa.list_(pa.string())),
+        ("counts", pa.map_(pa.string(), pa.int64())),
+    ]
+)
+ROWS: list[dict[str, Any]] = [
+    {
+        "id": 1,
+        "at": datetime(2027, 1, 5, 12, tzinfo=UTC),
+        "day": date(1969, 12, 31),
+        "clock": time(23, 59, 59, 999_999),
+        "flag": True,
+        "ratio": -0.5,
+        "price": Decimal("-123456789012345678.90"),
+        "text": "é" * 40,
+        "blob": b"\xff" * 40,
+        "place": {"city": "Oslo", "floor": None},
+        "tags": ["a", None],
+        "counts": [("a", 1)],
+    },
+    dict.fromkeys(SCHEMA.names) | {"id": 2},
+]
+
+
+def parquet(table: Any, **options: Any) -> bytes:
+    file = io.BytesIO()
+    pq.write_table(table, file, **options)
+    return file.getvalue()
+
+
+def post(tenant: Tenant, file: bytes) -> Any:
+    return tenant.call("POST", f"namespaces/{NAMESPACE}/tables/wide/files", data=file)
+
+
+def stored(table: Table) -> list[bytes]:
+    return [table.io.new_input(task.file.file_path).open().read() for task in table.refresh().scan().plan_files()]
+
+
+@pytest.fixture
+def wide(tenant: Tenant) -> Table:
+    return tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", SCHEMA)
+
+
+@pytest.mark.parametrize(
+    ("has_ids", "options", "is_kept"),
+    [
+        (True, {}, True),
+        (True, {"row_group_size": 1, "compression": "zstd", "write_page_checksum": True}, True),
+        (True, {"data_page_version": "2.0", "compression": "gzip", "write_page_index": True}, True),
+        (True, {"write_statistics": False, "compression": "none"}, True),
+        (True, {"compression": "lz4"}, False),
+        (False, {}, False),
+    ],
+)
+def test_every_type_reads_back_and_no_filter_loses_it(
+    tenant: Tenant, wide: Table, has_ids: bool, options: dict[str, Any], is_kept: bool
+) -> None:
+    file = parquet(pa.Table.from_pylist(ROWS, schema_to_pyarrow(wide.schema()) if has_ids else SCHEMA), **options)
+
+    assert post(tenant, file) == {"snapshot-id": 1, "rows": 2}
+
+    assert (stored(wide) == [file]) == is_kept
+    assert wide.scan().to_arrow().to_pylist() == ROWS
+    for matching in (
+        "at = '2027-01-05T12:00:00+00:00'",
+        "day = '1969-12-31'",
+        "flag = true",
+        "ratio < 0",
+        "price < 0.00",
+        f"text = '{ROWS[0]['text']}'",
+        "place.city = 'Oslo'",
+    ):
+        assert ids_in(wide, row_filter=matching) == [1], matching
+    assert ids_in(wide, row_filter="text is null") == [2]
+    assert bool(list(wide.scan(row_filter="id > 2").plan_files())) == ("write_statistics" in options)
+
+
+def test_what_pyarrow_infers_by_itself_is_taken(tenant: Tenant, wide: Table) -> None:
+    at = datetime(2027, 1, 5, 12, tzinfo=UTC)
+    post(tenant, parquet(pa.table({"text": [None], "id": [7], "at": pa.array([at], pa.timestamp("ms", "UTC"))})))
+
+    assert wide.refresh().scan().to_arrow().to_pylist() == [dict.fromkeys(SCHEMA.names) | {"id": 7, "at": at}]
+
+
+def test_a_required_column_may_be_optional_in_a_file_that_counts_no_nulls(tenant: Tenant, wide: Table) -> None:
+    file = parquet(rows(1, 2).select(["id"]))
+
+    post(tenant, file)
+
+    assert stored(wide) == [file]
+    assert ids_in(wide) == [1, 2]
+
+
+def test_nanoseconds_are_refused_rather_than_rounded(tenant: Tenant, wide: Table) -> None:
+    with pytest.raises(AssertionError, match=r"400.*write timestamps in microseconds"):
+        post(tenant, parquet(pa.table({"id": [1], "at": pa.array([1], pa.timestamp("ns", "UTC"))})))
+    assert not stored(wide)
+
+
+def test_a_page_that_fails_its_checksum_is_refused(table: NativeTable) -> None:
+    file = parquet(rows(1), compression="none", write_page_checksum=True, use_dictionary=False)
+
+    with pytest.raises(AssertionError, match=r"400.*checksum"):
+        table.call("POST", "files", data=file.replace(b"\x03\0\0\0odd", b"\x03\0\0\0old"))
+    assert table.call("POST", "files", data=file) == {"snapshot-id": 1, "rows": 1}

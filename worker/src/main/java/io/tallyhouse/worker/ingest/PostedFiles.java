@@ -1,0 +1,96 @@
+package io.tallyhouse.worker.ingest;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.data.parquet.FileShape;
+import io.tallyhouse.data.parquet.PostedFooter;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.worker.parquet.ReaderProcesses;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.parquet.format.SchemaElement;
+
+/** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
+final class PostedFiles implements AutoCloseable {
+    /** Checking this much holds a virtual thread's carrier for milliseconds at worst. */
+    private static final int SMALL_FILE_BYTES = 128 << 10;
+
+    private static final int CHECKING_THREADS = 8;
+
+    /** Each may have a process that decodes for it. */
+    private static final int REWRITING_THREADS = 4;
+
+    private static final long SHAPES_BYTES = 96 << 20;
+    private static final int SHAPE_BYTES_PER_COLUMN = 250;
+
+    private record Columns(TableId table, long definitionVersion, List<SchemaElement> stored) {
+        int estimatedBytes() {
+            return stored.stream()
+                    .mapToInt(column -> SHAPE_BYTES_PER_COLUMN + column.name.length())
+                    .sum();
+        }
+    }
+
+    private final Cache<Columns, FileShape> shapes = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(SHAPES_BYTES)
+            .weigher((Columns columns, FileShape _) -> columns.estimatedBytes())
+            .build();
+    private final Encoders checkers = new Encoders(CHECKING_THREADS);
+    private final Encoders rewriters = new Encoders(REWRITING_THREADS);
+    private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS);
+    private final Counter kept;
+    private final Counter rewritten;
+
+    PostedFiles(MeterRegistry metrics) {
+        kept = metrics.counter("tallyhouse.ingest.files.kept");
+        rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");
+    }
+
+    List<NewObject> prepare(TableId table, TableLayout layout, byte[] content) {
+        Optional<NewObject> whole = withFooter(
+                table,
+                content,
+                footer -> shape(table, layout, footer)
+                        .describe(footer, NewObject.newLocation(table))
+                        .map(file -> new NewObject(FileEntries.of(table, layout, file), content)));
+        List<NewObject> files = whole.map(List::of)
+                .orElseGet(() -> rewriters.run(
+                        table.tenant(), memory -> new Rewrite(table, layout, memory).copy(content, readers)));
+        (whole.isPresent() ? kept : rewritten).increment();
+        return files;
+    }
+
+    long rows(TableId table, byte[] content) {
+        return withFooter(table, content, PostedFooter::rows);
+    }
+
+    @Override
+    public void close() {
+        checkers.close();
+        rewriters.close();
+        readers.close();
+    }
+
+    /** No request holds a decoded footer while it waits, so their memory is bounded by the threads that run. */
+    private <T> T withFooter(TableId table, byte[] content, Function<PostedFooter, T> use) {
+        if (content.length <= SMALL_FILE_BYTES) {
+            return use.apply(PostedFooter.of(content));
+        }
+        return checkers.run(table.tenant(), memory -> {
+            memory.use(PostedFooter.heapBytes(content));
+            return use.apply(PostedFooter.of(content));
+        });
+    }
+
+    private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {
+        return shapes.get(
+                new Columns(table, layout.definition().getVersion(), footer.schema()),
+                _ -> new FileShape(footer, layout));
+    }
+}
