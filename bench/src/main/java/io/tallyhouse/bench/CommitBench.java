@@ -80,6 +80,9 @@ final class CommitBench extends Benchmark {
             description = "Upload each file just before its commit (the default), or all beforehand: the commit alone.")
     boolean liveUploads;
 
+    @Option(names = "--one-call", description = "Post each file to its table, in place of an upload and a commit.")
+    boolean oneCall;
+
     @Option(names = "--via-any-node", description = "Send each commit to a random node, not to its shard's leader.")
     boolean viaAnyNode;
 
@@ -130,6 +133,9 @@ final class CommitBench extends Benchmark {
         int rate = load.rateOr(Workload.peakRateFor(CORES));
         int tables = load.tablesOr(Math.clamp(3L * rate, 1, MAX_DEFAULT_TABLES));
         Preconditions.checkArgument(liveUploads || !steady.wanted, "--steady needs live uploads");
+        Preconditions.checkArgument(
+                !oneCall || (liveUploads && filesPerCommit == 1),
+                "--one-call needs live uploads, and one file in a commit");
         return new Workload(
                 rate,
                 load.secondsOr(30),
@@ -174,7 +180,7 @@ final class CommitBench extends Benchmark {
                 target,
                 Fleet.create(target, plan.workload(), properties),
                 plan,
-                new Writers.Style(liveUploads, viaAnyNode, !noReceipts));
+                new Writers.Style(liveUploads, viaAnyNode, !noReceipts, oneCall));
         RunClock clock = parts.clock(workload);
         CompletableFuture<Floor> floor = Floor.beside(target.urls(), scratch, workload, clock);
         WriterReport writers = run.measure(clock);
@@ -191,11 +197,12 @@ final class CommitBench extends Benchmark {
     }
 
     private String timed() {
+        String writes = oneCall ? "whole writes, each in one call," : "whole writes";
         if (steady.wanted) {
-            return "whole writes in the steady state; " + steady.shortened(given.isNamed());
+            return writes + " in the steady state; " + steady.shortened(given.isNamed());
         }
         return liveUploads
-                ? "whole writes to new tables, so not the steady state"
+                ? writes + " to new tables, so not the steady state"
                 : "the commit alone, with its files uploaded beforehand";
     }
 }

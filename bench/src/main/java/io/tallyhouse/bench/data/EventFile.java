@@ -1,8 +1,10 @@
 package io.tallyhouse.bench.data;
 
 import io.tallyhouse.model.store.UploadReceipts;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -12,6 +14,8 @@ import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types.LongType;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,7 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
     /** As in Iceberg's own writers, and as many as the catalog keeps. */
     private static final int MAX_DESCRIBED_COLUMNS = 100;
 
+    private static final int ID_FIELD = 2;
     private static final String PATH_PREFIX = "/data/bench-";
     private static final String PATH_SUFFIX = ".parquet";
     private static final HexFormat HEX = HexFormat.of().withUpperCase();
@@ -49,6 +54,18 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
                 ? Optional.empty()
                 : Optional.of(Integer.parseInt(
                         location, at + PATH_PREFIX.length(), location.length() - PATH_SUFFIX.length(), 10));
+    }
+
+    /** Empty unless the bounds of its ids are just those of one file's. */
+    public static Optional<Integer> serialByBounds(DataFile file) {
+        return Optional.ofNullable(idIn(file.lowerBounds()))
+                .filter(least -> least == least.intValue())
+                .map(Long::intValue)
+                .filter(serial -> Long.valueOf(id(serial, file.recordCount() - 1)).equals(idIn(file.upperBounds())));
+    }
+
+    private static @Nullable Long idIn(@Nullable Map<Integer, ByteBuffer> bounds) {
+        return bounds == null ? null : Conversions.fromByteBuffer(LongType.get(), bounds.get(ID_FIELD));
     }
 
     public static LongStream ids(int serial, long rows) {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** Sends a plan's commits through HTTP, each with its tenant's token and its own request key. */
 final class Commits {
@@ -20,28 +21,43 @@ final class Commits {
     private final Plan plan;
     private final Uploads uploads;
     private final Leaders leaders;
-    private final boolean viaAnyNode;
+    private final Writers.Style style;
     private final long keySalt = ThreadLocalRandom.current().nextLong();
 
-    Commits(Target target, Fleet fleet, Plan plan, Uploads uploads, boolean viaAnyNode) {
+    Commits(Target target, Fleet fleet, Plan plan, Uploads uploads, Writers.Style style) {
         this.driver = target.driver();
         this.fleet = fleet;
         this.plan = plan;
         this.uploads = uploads;
         this.leaders = new Leaders(target.urls());
-        this.viaAnyNode = viaAnyNode;
+        this.style = style;
     }
 
     /** The same commit and key time always make the same request, so calling again is a resend. */
     CompletableFuture<Reply> send(int index, long keyTimeMs) {
         Plan.Entry commit = plan.commit(index);
         Fleet.Member member = fleet.tables().get(commit.table());
-        URI node = viaAnyNode ? leaders.any() : leaders.of(member.shard());
-        return driver.send(node, () -> request(node, member, commit, key(keyTimeMs, index)))
+        URI node = style.viaAnyNode() ? leaders.any() : leaders.of(member.shard());
+        UUID key = key(keyTimeMs, index);
+        return driver.send(
+                        node,
+                        style.inOneCall()
+                                ? post(node, member, plan.file(commit, 0).parquet(), key)
+                                : () -> request(node, member, commit, key))
                 .thenApply(reply -> {
                     leaders.learn(member.shard(), node, reply);
                     return reply;
                 });
+    }
+
+    private static Supplier<ByteBuf> post(URI node, Fleet.Member member, byte[] file, UUID key) {
+        String commits = member.commitPath();
+        String path = commits.substring(0, commits.lastIndexOf('/')) + "/files?table-uuid="
+                + member.table().uuid();
+        return () -> new RawRequest("POST", path)
+                .to(node, member.tenant().token())
+                .header("Idempotency-Key", key)
+                .body(file);
     }
 
     private ByteBuf request(URI node, Fleet.Member member, Plan.Entry commit, UUID key) {

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +26,8 @@ import org.apache.iceberg.io.InputFile;
 
 /** Compares one table with the answers that its commits got. */
 record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, long keptFromMicros) {
+    private static final Pattern POSTED = Pattern.compile("/data/[0-9a-f-]{36}\\.parquet$");
+
     List<String> problems() {
         List<String> problems;
         try {
@@ -89,9 +93,9 @@ record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, 
                 .flatMapToLong(file -> EventFile.ids(file.serial(), file.rows()));
     }
 
-    /** A file of ours tells its rows by its name. One that compaction wrote is read, which needs a pin. */
+    /** A file of ours tells its rows by its entry. One that compaction wrote is read, which needs a pin. */
     private LongStream foundIds(List<DataFile> files) {
-        if (files.stream().allMatch(file -> EventFile.serialOf(file.location()).isPresent())) {
+        if (files.stream().allMatch(file -> serialOf(file).isPresent())) {
             return idsIn(files, table.storage());
         }
         try (Pin pin = table.pin()) {
@@ -102,12 +106,19 @@ record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, 
     private LongStream idsIn(List<DataFile> files, Storage storage) {
         LongStream.Builder ids = LongStream.builder();
         for (DataFile file : files) {
-            EventFile.serialOf(file.location())
+            serialOf(file)
                     .ifPresentOrElse(
                             serial -> EventFile.ids(serial, file.recordCount()).forEach(ids),
                             () -> readIds(storage.open(file.location(), file.fileSizeInBytes()), ids));
         }
         return ids.build();
+    }
+
+    /** The server names a posted file, and takes the bounds of its ids from its footer. */
+    private static Optional<Integer> serialOf(DataFile file) {
+        return POSTED.matcher(file.location()).find()
+                ? EventFile.serialByBounds(file)
+                : EventFile.serialOf(file.location());
     }
 
     private void readIds(InputFile file, LongStream.Builder ids) {

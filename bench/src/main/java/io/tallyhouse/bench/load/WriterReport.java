@@ -86,6 +86,21 @@ public record WriterReport(
         line(out, "rate", String.format(Locale.ROOT, "%,d acknowledged a second", acknowledgedPerSecond));
         worstWindows().stream().limit(3).forEach(window -> line(out, "second " + window.second(), window.latency()));
         line(out, "warm-up", warmUp);
+        if (upload.latency().count() > 0) {
+            printUploads(out);
+        }
+        line(
+                out,
+                "CPU",
+                "%d us a commit on the nodes together, %d us in the generator"
+                        .formatted(serverCpuMicrosPerCommit(), generatorCpuMicrosPerCommit()));
+        usage.print(out, acknowledgedMeanwhile);
+        line(out, "sent late by", generatorLateness);
+        misses.forEach((kind, trouble) ->
+                line(out, "missed", "%d x %s %s".formatted(trouble.count(), kind, trouble.example())));
+    }
+
+    private void printUploads(PrintWriter out) {
         line(out, "upload", upload.latency());
         line(
                 out,
@@ -96,15 +111,6 @@ public record WriterReport(
                         upload.files(),
                         upload.filesPerSecond(),
                         upload.live() ? "each just before its commit" : "all at full speed before the clock started"));
-        line(
-                out,
-                "CPU",
-                "%d us a commit on the nodes together, %d us in the generator"
-                        .formatted(serverCpuMicrosPerCommit(), generatorCpuMicrosPerCommit()));
-        usage.print(out, acknowledgedMeanwhile);
-        line(out, "sent late by", generatorLateness);
-        misses.forEach((kind, trouble) ->
-                line(out, "missed", "%d x %s %s".formatted(trouble.count(), kind, trouble.example())));
     }
 
     public static void line(PrintWriter out, String label, Object value) {

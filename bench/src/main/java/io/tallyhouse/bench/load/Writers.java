@@ -24,10 +24,11 @@ public final class Writers {
      * @param liveUploads each commit's files are uploaded when it is due, and it is sent once they are stored
      * @param viaAnyNode commits go to a random node, not to their shard's leader
      * @param withReceipts commits give their files' upload receipts, as the Java client does
+     * @param inOneCall each commit's one file is posted to its table, in place of an upload and a commit
      */
-    public record Style(boolean liveUploads, boolean viaAnyNode, boolean withReceipts) {
+    public record Style(boolean liveUploads, boolean viaAnyNode, boolean withReceipts, boolean inOneCall) {
         public Style(boolean liveUploads, boolean viaAnyNode) {
-            this(liveUploads, viaAnyNode, true);
+            this(liveUploads, viaAnyNode, true, false);
         }
     }
 
@@ -52,7 +53,7 @@ public final class Writers {
         this.plan = plan;
         this.style = style;
         this.uploads = new Uploads(target.driver(), plan, style.withReceipts());
-        this.commits = new Commits(target, fleet, plan, uploads, style.viaAnyNode());
+        this.commits = new Commits(target, fleet, plan, uploads, style);
         this.readyUploads = new Lookahead<>(plan, this::prepareUploads);
         this.ledger = new Ledger(plan.commits());
         this.commitTimes = new Timings(plan);
@@ -100,7 +101,7 @@ public final class Writers {
                     unfinished.countDown();
                     continue;
                 }
-                if (style.liveUploads()) {
+                if (style.liveUploads() && !style.inOneCall()) {
                     readyUploads.approach(plan.commit(index).dueNanos());
                 }
                 long dueNanos = clock.awaitUnlessPast(plan.commit(index).dueNanos());
@@ -171,6 +172,10 @@ public final class Writers {
     }
 
     private void uploadAndCommit(int index, long dueNanos, RunClock clock) {
+        if (style.inOneCall()) {
+            Futures.await(commit(index, dueNanos, dueNanos, clock));
+            return;
+        }
         List<CompletableFuture<Reply>> started =
                 readyUploads.take(index).stream().map(Supplier::get).toList();
         Optional<Reply> failed = started.stream()

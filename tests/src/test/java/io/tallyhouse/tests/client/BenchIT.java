@@ -93,6 +93,19 @@ class BenchIT {
     }
 
     @Test
+    void theCommitBenchmarkCanWriteInOneCall(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+        String load = "bench commit --one-call --rate 50 --seconds 2 --warm-up 0 --tables 4 --dir";
+
+        Run.of(load, CLUSTER.directory(), "--json", file).lines();
+
+        JsonNode report = Json.read(Files.readAllBytes(file));
+        assertThat(report.at("/upload/latency/count").asLong(-1)).isZero();
+        assertThat(report.at("/check/acknowledged").asLong()).isGreaterThan(50);
+        assertThat(report.at("/check/passed").asBoolean()).isTrue();
+    }
+
+    @Test
     void generatorsShareALoadAndTheirReportsMerge(@TempDir Path directory) throws Exception {
         String load = "bench commit --rate 40 --seconds 2 --warm-up 1 --tables 4 --tenants 2 --start-at "
                 + Instant.now().plusSeconds(10).getEpochSecond();
