@@ -61,7 +61,8 @@ public record EventFile(int serial, long timeMicros, int columns, int rows) {
         return Optional.ofNullable(idIn(file.lowerBounds()))
                 .filter(least -> least == least.intValue())
                 .map(Long::intValue)
-                .filter(serial -> Long.valueOf(id(serial, file.recordCount() - 1)).equals(idIn(file.upperBounds())));
+                .filter(serial ->
+                        Long.valueOf(id(serial, file.recordCount() - 1)).equals(idIn(file.upperBounds())));
     }
 
     private static @Nullable Long idIn(@Nullable Map<Integer, ByteBuffer> bounds) {

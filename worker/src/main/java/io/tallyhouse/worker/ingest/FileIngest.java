@@ -58,7 +58,8 @@ public final class FileIngest implements FileSink, AutoCloseable {
         this.store = store;
         this.posted = new PostedFiles(metrics);
         // It keeps a dropped table's tombstone, and should not keep it longer than a load does.
-        this.writingTime = Collections.min(List.of(LONGEST_WRITING_TIME, catalog.pins().holdDuration()));
+        this.writingTime =
+                Collections.min(List.of(LONGEST_WRITING_TIME, catalog.pins().holdDuration()));
         // So a write has at least half of that time left.
         this.writable = Caffeine.newBuilder()
                 .executor(Runnable::run)
