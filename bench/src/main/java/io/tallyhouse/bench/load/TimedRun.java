@@ -73,6 +73,9 @@ public record TimedRun(
 
     private WriterReport.Upload upload() {
         Timings times = writers.uploadTimes();
+        if (style.inOneCall()) {
+            return new WriterReport.Upload(true, 0, 0, times.of(_ -> false), List.of());
+        }
         Workload workload = plan.workload();
         long files = filesDueFrom(0);
         return new WriterReport.Upload(
