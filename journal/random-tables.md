@@ -52,6 +52,30 @@ signed zeros, 24:00:00, the undecodable bounds after a widening, the 500 of a pl
 My first guess about `fixed` was that only Iceberg's reader was wrong, and I added the length on import. The next run showed that its writer adds
 one too, so Java agrees with itself and with nobody else. No form suits both while the Avro type is `fixed`. Manifests now declare it as `bytes`, and the import takes either.
 
+## Planted faults
+
+Each was planted alone, and the 14 fixed seeds were run on one node.
+
+| fault | seeds that failed |
+|---|---|
+| an equality delete reaches the rows of its own commit | 7, 8, 11 |
+| SQL matches no null key of an equality delete | 8, 9, 10 |
+| filters order UUIDs as signed | 3, 12, 29, 59 |
+| `day` rounds towards zero | 7 |
+| filters tell the two zeros apart | none |
+| SQL writes negative zeros through a dictionary | none |
+| SQL's join with equality deletes ignores the partition | none |
+
+So the fixed seeds are a smoke test, and a change to pruning, deletes or Parquet needs a longer run. The two faults of zeros were real ones at first, and
+the search met them within 70 seeds. The last was not tried on more seeds. It needs two partitions with one key, and the fixed seeds have few such deletes.
+
+## Runs
+
+Most of the seeds 1 to 990 ran on one node while the faults were being fixed. After seed 400 only one failed, for the footer cache.
+
+The first run on three nodes was stopped after five minutes. It shared its four cores with builds and two other test runs, at a load of 175, and three of
+the first statements passed the test's limit of 30 s, since their processes have a low priority. The test now waits two minutes, as the other cluster tests do.
+
 ## What is left out for PyIceberg
 
 `PyIcebergLimits` has these cases, and a run counts each. `test_pyiceberg_faults.py` shows the faults with no server, and fails when an upgrade
