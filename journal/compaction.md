@@ -115,7 +115,7 @@ started. With the changes above there was one child, which took 1.7 s. Merging t
 and a weak comparison: the machine was fuller during the second, which starves low-priority work. Part of that is work put off: a table that is not filling fast now waits for 128 files, or 30 s after 64, and the run lasted 32 s.
 
 We first let such a table wait for 128 files or 15 minutes. A test that appends 75 slowly showed that this broke the documented turn
-after 64. Much larger merges would save little, since most of the cost is by file, and their commits would hold their shard longer.
+after 64. We thought that much larger merges would save little, since most of the cost was by file. [A later profile](compaction-cost.md) found otherwise.
 
 ## Priority
 
