@@ -80,7 +80,10 @@ class PlanTest {
                 .isEqualTo(whenAndWhere(whole, Part.WHOLE).sorted().toList());
     }
 
-    /** Each table gets a file every 3 s, so its turn comes after 74. A short stagger must make up for lost time. */
+    /**
+     * Turns come after 65 to 128 files, so they are steady if tables started at a level rate for 64 files' time, and at one
+     * that fell to nothing over the next 64. A short stagger must make up for lost time.
+     */
     @ParameterizedTest
     @ValueSource(ints = {225, 60})
     void aStaggerLeavesTablesAtEveryStageBetweenCompactions(int seconds) {
@@ -93,10 +96,12 @@ class PlanTest {
                 .filter(commit -> commit.dueNanos() < plan.workload().warmUpNanos())
                 .forEach(commit -> files[commit.table()]++);
 
-        Map<Integer, Long> byStage =
-                IntStream.of(files).boxed().collect(Collectors.groupingBy(count -> count / 15, Collectors.counting()));
+        Map<Integer, Long> byStage = IntStream.of(files)
+                .boxed()
+                .collect(Collectors.groupingBy(count -> Math.min(3, count / 32), Collectors.counting()));
 
-        assertThat(IntStream.range(0, 4).mapToObj(byStage::get)).allMatch(tables -> tables > 520 && tables < 690);
+        Map.of(0, 250L, 1, 750L, 2, 1000L, 3, 1000L)
+                .forEach((stage, tables) -> assertThat(byStage.get(stage)).isBetween(tables - 85, tables + 85));
         assertThat(commits.size() - IntStream.of(files).sum()).isBetween(9_600, 10_400);
         assertThat(commits).isSortedAccordingTo(Comparator.comparingLong(Plan.Entry::dueNanos));
     }
