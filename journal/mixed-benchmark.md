@@ -33,6 +33,12 @@ upload half a second early. For the same reason the other requests have connecti
 thread, and a generator for a given cluster has four network threads, not one. None of the three was timed against its absence, since
 no quiet machine was free.
 
+**Holds keep their 25 hours.** We first shortened them with the retention, so that loads would not keep garbage. A trial with 10 s then
+had thousands of uploads fail with `ExpiredToken`: write credentials last no longer than a hold. At 30 s and full size, by arithmetic,
+the writers would ask for over 1,000 new ones a second, which no real cluster sees. The same trial showed that the first uploads were
+signed when the generator was ready, not shortly before the start. Its stagger of 20 s was a mistake too: tables make up the commits that they lack
+within the stagger, so the warm-up sent over three times the rate and swamped the nodes. Rows, heads and listings were all right even so.
+
 ## What the generator costs
 
 It sent a third of the full load, 3,333 commits a second with all the rest, to a throwaway server that answers at once. Both shared 3 cores
@@ -58,6 +64,7 @@ Beside a real cluster at 100 a second, in its first 30 s, the figure was 3,100 Â
 - **Engines have tables of their own,** because a plain append cannot land beside native writers. They send no ETag, do not load again before
   committing, and do not retry a 409. A reader that loads reads the manifest list but no manifest, and lists through `T/files`.
 - **An engine's CPU is not measured apart.** The nodes' counters are for the whole mix; `bench iceberg` has that cost alone.
+- **Collection does not level off,** since it would take a day for the first loads' holds to end.
 - **Ticks are all one second apart,** and it is a third of the commits that wait for one, not a third of named writers.
 - **A tick passes through few sockets.** Its 2,850 requests take a generator about 45 Âµs each on four threads, so up to 30 ms if the cluster
   answers at once. Part of that lands in the time of commits on a tick, and `sent late by` does not show it. They are reported apart

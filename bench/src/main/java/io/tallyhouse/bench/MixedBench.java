@@ -9,7 +9,6 @@ import io.tallyhouse.bench.mixed.MixedReport;
 import io.tallyhouse.bench.mixed.MixedRun;
 import io.tallyhouse.client.http.Json;
 import java.io.PrintWriter;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,14 +79,10 @@ final class MixedBench extends Benchmark {
         return mix().workload();
     }
 
-    /** A load's hold would otherwise keep its table's garbage for a day. */
+    /** Holds are not shortened: writers' credentials last no longer, and renewing them would be a load of its own. */
     @Override
     Map<String, String> defaultSettings() {
-        Map<String, String> shortened = new HashMap<>(steady.settings());
-        if (steady.wanted) {
-            shortened.put("iceberg.hold-seconds", Integer.toString(steady.retentionSeconds));
-        }
-        return shortened;
+        return steady.settings();
     }
 
     @Override
@@ -125,7 +120,7 @@ final class MixedBench extends Benchmark {
                         mix().seed(),
                         historyEvery == 1 ? "every table" : "one table in " + historyEvery,
                         steady.wanted
-                                ? "in the steady state; " + steady.shortened(given.isNamed()) + ", and holds likewise"
+                                ? "in the steady state; " + steady.shortened(given.isNamed())
                                 : "not the steady state");
     }
 }

@@ -30,8 +30,10 @@ final class Lookahead<T> implements AutoCloseable {
         this.next = plan.history();
     }
 
-    /** Call from one thread, before it waits for that moment of the run. */
-    void approach(long runNanos) {
+    /** Call from one thread, before it waits for that moment of the run. It returns when that is near. */
+    void approach(RunClock clock, long runNanos) throws InterruptedException {
+        // The run may start minutes from now, and a signature does not keep.
+        clock.awaitUnlessPast(runNanos - LEAD_NANOS);
         for (; next < plan.commits() && plan.commit(next).dueNanos() <= runNanos + LEAD_NANOS; next++) {
             int index = next;
             FutureTask<T> task = new FutureTask<>(() -> maker.apply(index));

@@ -102,7 +102,7 @@ public final class Writers {
                     continue;
                 }
                 if (style.liveUploads() && !style.inOneCall()) {
-                    readyUploads.approach(plan.commit(index).dueNanos());
+                    readyUploads.approach(clock, plan.commit(index).dueNanos());
                 }
                 long dueNanos = clock.awaitUnlessPast(plan.commit(index).dueNanos());
                 start(index, dueNanos, clock);
