@@ -111,7 +111,7 @@ final class ChunkPages implements PageReader {
     }
 
     private static Page next(ByteBuffer bytes) {
-        PageHeader header = ThriftBytes.read(bytes, new PageHeader());
+        PageHeader header = StoredFile.decode(bytes, new PageHeader());
         int length = header.compressed_page_size;
         checkArgument(length >= 0 && length <= bytes.remaining(), "a page lies outside its column");
         ByteBuffer body = bytes.slice(bytes.position(), length);

@@ -93,7 +93,7 @@ public final class FileShape {
                         footer.fileBytes(),
                         metrics(columns, footer.rows()),
                         footer.groups().stream()
-                                .map(group -> PostedFooter.start(group.columns.getFirst().meta_data))
+                                .map(group -> StoredFile.start(group.columns.getFirst().meta_data))
                                 .sorted()
                                 .toList()));
     }

@@ -107,12 +107,6 @@ public final class PostedFooter {
                 && metadata.column_orders.get(leaf).isSetTYPE_ORDER();
     }
 
-    static long start(ColumnMetaData chunk) {
-        return chunk.dictionary_page_offset > 0
-                ? Math.min(chunk.dictionary_page_offset, chunk.data_page_offset)
-                : chunk.data_page_offset;
-    }
-
     /** Names come from the file, and may be of any length. */
     static RequestException refusal(String problem) {
         return Failure.INVALID.because(Ascii.truncate(problem, MAX_PROBLEM_CHARACTERS, "..."));
@@ -200,7 +194,7 @@ public final class PostedFooter {
         require(
                 repeats ? chunk.num_values >= group.num_rows : chunk.num_values == group.num_rows,
                 "a column's count of values does not fit the count of rows");
-        long start = start(chunk);
+        long start = StoredFile.start(chunk);
         long bytes = chunk.total_compressed_size;
         require(start >= MAGIC_BYTES && bytes > 0 && bytes <= pagesEnd - start, "a column lies outside the file");
         // Otherwise a small file could have its pages walked any number of times.

@@ -3,7 +3,9 @@ package io.tallyhouse.data.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.ByteStreams;
+import io.tallyhouse.data.columns.BoundedThrift;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.hadoop.ParquetFileWriter;
+import shaded.parquet.org.apache.thrift.TBase;
+import shaded.parquet.org.apache.thrift.TException;
 
 /**
  * Finds the footer and the pages in a Parquet file. It stops at Thrift's structures: Parquet's own reader builds a schema,
@@ -49,7 +53,7 @@ final class StoredFile {
         ByteBuffer trailer = bytes(sizeBytes - TRAILER_BYTES, TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         int footerBytes = trailer.getInt();
         checkArgument(trailer.getInt() == MAGIC, "it does not end as plain Parquet does");
-        this.footer = ThriftBytes.read(bytes(sizeBytes - TRAILER_BYTES - footerBytes, footerBytes), new FileMetaData());
+        this.footer = decode(bytes(sizeBytes - TRAILER_BYTES - footerBytes, footerBytes), new FileMetaData());
     }
 
     FileMetaData footer() {
@@ -86,6 +90,16 @@ final class StoredFile {
             }
         }
         return new Group(group.num_rows, pages);
+    }
+
+    /** Fills in the structure, and moves the buffer past it. */
+    static <T extends TBase<?, ?>> T decode(ByteBuffer unread, T structure) {
+        try {
+            structure.read(BoundedThrift.of(unread));
+            return structure;
+        } catch (TException | BufferUnderflowException problem) {
+            throw new IllegalArgumentException("its footer or a page's header cannot be decoded", problem);
+        }
     }
 
     /** A writer that has no dictionary may give its place as 0. */
