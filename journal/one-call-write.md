@@ -103,3 +103,9 @@ a node starts that process, which takes a second or more.
 `append` posts its file if there is one, of up to 1 MiB, and the footer will prove its partition. Under a bucket or a float the server would decode and
 rewrite a file whose partition the client already knows, so those still take two steps. A posted file has no count of NaNs, so SQL cannot skip it for a filter such as
 `level > 5` until compaction has rewritten it.
+
+## The whole write
+
+`bench commit --one-call` times it against the same command without the flag. A trial at 150 writes a second found every write there exactly once, both
+ways. It says nothing of the gain: three new nodes shared three cores of a busy machine, and both runs came to about 19 ms of CPU a write, over six times the usual.
+The two-step generator builds its files ahead of time and this one builds each when it is due, which counts slightly against one call.
