@@ -97,7 +97,8 @@ the rate of turns is level from the stagger's end: 97 to 111 a second.
 - The first profile showed the child spending 70% of its time on printing footers as JSON. The harness had no logging configuration, so Parquet's
   debugging was on. The product has one.
 - Thrift can decode a binary field in place, and we let it. Parquet takes a bound to be the whole array behind that buffer, so a filter skipped a
-  row group that matched. `RowReaderTest` caught it, and binary fields are copied.
+  row group that matched. `RowReaderTest` caught it. With binary fields copied, that way (`f91f81b`) saved the child only 2 to 4 µs a file, so the
+  reader now shares `BoundedThrift` with the check of posted files. The table above is from before that.
 
 ## What is left
 
