@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -15,6 +16,7 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.transport.NettyTransport;
 import io.tallyhouse.transport.Service;
@@ -23,6 +25,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -37,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,15 +51,20 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Times the store alone: three holders in this process, with real sockets and disks and default settings. Arguments:
- * an empty directory, the number of small objects, and the MiB of the large one; zero skips either.
+ * an empty directory, the number of small objects, the MiB of the large one, and the puts a second at which to follow
+ * small objects from put to purge; zero skips any of them.
  */
 final class StoreBenchmark {
     private static final List<String> NODES = List.of("a", "b", "c");
+    /** Holds nothing, like most nodes of a large cluster for any one key. */
+    private static final String OUTSIDER = "outsider";
+
     private static final ClusterSecret SECRET = new ClusterSecret("the secret of a benchmark's cluster");
 
     private final Path root;
@@ -72,7 +82,8 @@ final class StoreBenchmark {
     static void main(String[] arguments) throws IOException {
         StoreBenchmark benchmark = new StoreBenchmark(Path.of(arguments[0]));
         try {
-            benchmark.run(Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]) << 20);
+            benchmark.run(
+                    Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]) << 20, Integer.parseInt(arguments[3]));
         } finally {
             for (String node : List.copyOf(benchmark.services.keySet())) {
                 benchmark.wipe(node);
@@ -80,7 +91,7 @@ final class StoreBenchmark {
         }
     }
 
-    private void run(int count, long largeBytes) throws IOException {
+    private void run(int count, long largeBytes, int putsPerSecond) throws IOException {
         for (String node : NODES) {
             start(node);
         }
@@ -90,6 +101,49 @@ final class StoreBenchmark {
         }
         if (largeBytes > 0) {
             streamLarge(largeBytes);
+        }
+        if (putsPerSecond > 0) {
+            start(OUTSIDER);
+            deleteAll("warm-up: delete", putAll("warm-up: put", 20_000, 64));
+            for (String node : List.of(OUTSIDER, "a", OUTSIDER, "a")) {
+                followLives(node, putsPerSecond);
+            }
+        }
+    }
+
+    /** Reads and deletes 64 at a time, as compaction and collection do for one table. */
+    private void followLives(String node, int perSecond) {
+        ObjectStore store = services.get(node).objects();
+        Queue<StoredObject> stored = new ConcurrentLinkedQueue<>();
+        atRate("put via " + node, perSecond, number -> stored.add(putSmall(store, number)));
+        List<List<StoredObject>> turns = Lists.partition(List.copyOf(stored), 64);
+        timed(
+                "read singly",
+                stored.size(),
+                () -> turns.forEach(turn -> Concurrently.forEach(turn, 32, object -> readThrough(store, object))));
+        timed(
+                "read together",
+                stored.size(),
+                () -> turns.forEach(turn -> store.readAll(Lists.transform(
+                        turn, object -> new SizedVersion(object.key(), object.writeId(), object.size())))));
+        timed("delete and purge", stored.size(), () -> {
+            turns.forEach(turn -> store.deleteAll(Lists.transform(turn, StoredObject::version)));
+            NODES.forEach(holder -> awaitZero(holder, "store.tombstones"));
+        });
+    }
+
+    private StoredObject putSmall(ObjectStore store, int number) {
+        Random random = ThreadLocalRandom.current();
+        UUID file = new UUID(random.nextLong(), random.nextLong());
+        String key = tables.get(number % tables.size()) + "data/" + file + ".parquet";
+        return store.put(key, new ByteArrayInputStream(noise, random.nextInt(1 << 19), random.nextInt(3_000, 8_000)));
+    }
+
+    private static void readThrough(ObjectStore store, StoredObject object) {
+        try (InputStream stored = store.read(object, 0, object.size())) {
+            assertThat(ByteStreams.exhaust(stored)).isEqualTo(object.size());
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
         }
     }
 
@@ -123,13 +177,8 @@ final class StoreBenchmark {
                 name,
                 count,
                 () -> Concurrently.forEach(numbers, writers, number -> {
-                    Random random = ThreadLocalRandom.current();
-                    UUID file = new UUID(random.nextLong(), random.nextLong());
-                    String key = tables.get(number % tables.size()) + "data/" + file + ".parquet";
-                    InputStream content =
-                            new ByteArrayInputStream(noise, random.nextInt(1 << 19), random.nextInt(3_000, 8_000));
                     long startNanos = System.nanoTime();
-                    objects.add(via(number).put(key, content));
+                    objects.add(putSmall(via(number), number));
                     nanos.add(System.nanoTime() - startNanos);
                 }));
         printLatency(nanos);
@@ -185,17 +234,15 @@ final class StoreBenchmark {
                         .limit(bytes >> 20)
                         .toList()));
         timed("large put (MiB)", bytes >> 20, () -> via(0).put("large", content));
-        timed("large read (MiB)", bytes >> 20, () -> {
-            try (InputStream stored = via(1).read(via(1).stat("large").orElseThrow(), 0, bytes)) {
-                assertThat(ByteStreams.exhaust(stored)).isEqualTo(bytes);
-            } catch (IOException problem) {
-                throw new UncheckedIOException(problem);
-            }
-        });
+        timed(
+                "large read (MiB)",
+                bytes >> 20,
+                () -> readThrough(via(1), via(1).stat("large").orElseThrow()));
     }
 
     private ObjectStore via(int number) {
-        return services.get(NODES.get(number % services.size())).objects();
+        return services.get(NODES.get(number % Math.min(NODES.size(), services.size())))
+                .objects();
     }
 
     private void awaitZero(String node, String gauge) {
@@ -228,12 +275,16 @@ final class StoreBenchmark {
     private void wipe(String node) throws IOException {
         transports.remove(node).close();
         services.remove(node).close();
-        MoreFiles.deleteRecursively(root.resolve(node));
-        Files.delete(DiskMark.fileFor(root.resolve(node)));
+        if (NODES.contains(node)) {
+            MoreFiles.deleteRecursively(root.resolve(node));
+            Files.delete(DiskMark.fileFor(root.resolve(node)));
+            Files.delete(root.resolve(node + ".created"));
+        }
     }
 
     private static void timed(String name, long count, Runnable work) {
         Duration cpuBefore = cpuTime();
+        Map<String, Long> threadsBefore = cpuNanosByThreadName();
         long startNanos = System.nanoTime();
         work.run();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -244,6 +295,20 @@ final class StoreBenchmark {
                 seconds,
                 count / seconds,
                 cpuTime().minus(cpuBefore).toNanos() / 1e3 / count);
+        Map<String, Long> micros = new TreeMap<>();
+        cpuNanosByThreadName()
+                .forEach((thread, nanos) ->
+                        micros.put(thread, (nanos - threadsBefore.getOrDefault(thread, 0L)) / 1_000 / count));
+        System.out.printf("%26s us by thread: %s%n", "", Maps.filterValues(micros, each -> each > 0));
+    }
+
+    /** Leaves out the compiler and the collector. */
+    private static Map<String, Long> cpuNanosByThreadName() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return Thread.getAllStackTraces().keySet().stream()
+                .collect(Collectors.groupingBy(
+                        thread -> thread.getName().replaceAll("-\\d.*", ""),
+                        Collectors.summingLong(thread -> threads.getThreadCpuTime(thread.threadId()))));
     }
 
     private static Duration cpuTime() {
