@@ -18,7 +18,6 @@ final class Change {
     private @Nullable Staged copied;
     private @Nullable Write outcome;
     private boolean proposedOwnBytes;
-    private boolean storedOwnBytes;
 
     private Change(String key, UnaryOperator<Optional<Write>> rule, boolean repair, @Nullable Staged own) {
         this.key = key;
@@ -68,10 +67,6 @@ final class Change {
         return proposedOwnBytes;
     }
 
-    boolean storedOwnBytes() {
-        return storedOwnBytes;
-    }
-
     /** What to propose for a key with no row, if the caller's bytes travel in a proposal. */
     Optional<Proposal> inlineProposal() {
         return Optional.ofNullable(own)
@@ -117,7 +112,6 @@ final class Change {
 
     void finish(Proposal accepted) {
         outcome = accepted.hasWrite() ? accepted.getWrite() : null;
-        storedOwnBytes = carriesOwnBytes(accepted);
     }
 
     private boolean carriesOwnBytes(Proposal proposal) {

@@ -50,10 +50,7 @@ final class ReplicatedStore implements ObjectStore {
         } catch (RequestException failure) {
             throw change.proposedOwnBytes() ? unknown("storing " + key, failure) : failure;
         } finally {
-            // Otherwise the slowest holder may be about to vote for them.
-            if (!change.storedOwnBytes()) {
-                coordinator.uploader().discard(staged);
-            }
+            coordinator.uploader().discard(staged);
         }
         Write write = change.outcome().orElseThrow();
         if (!staged.matches(write)) {

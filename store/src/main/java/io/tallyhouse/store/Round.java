@@ -142,7 +142,10 @@ final class Round {
         for (String node : holders.all()) {
             CompletableFuture<?>[] delivered =
                     payloads.stream().map(staged -> staged.settledAt(node)).toArray(CompletableFuture<?>[]::new);
-            replies.expect(node, CompletableFuture.allOf(delivered).thenCompose(_ -> peers.call(node, request)));
+            CompletableFuture<Response> answer =
+                    CompletableFuture.allOf(delivered).thenCompose(_ -> peers.call(node, request));
+            payloads.forEach(staged -> staged.proposedTo(node, answer));
+            replies.expect(node, answer);
         }
         awaitMajority(replies, proposing.size(), Replies.STRAGGLER_NANOS, this::isAccepted);
         for (int position = 0; position < proposing.size(); position++) {

@@ -1,9 +1,11 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Write;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,10 +14,28 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param write describes the bytes; it has no id yet
  * @param deliveries by node, the last call of a large upload; a slow node's may still be under way
+ * @param proposals by node, what completes once it has answered every proposal of these bytes
  */
-record Staged(Write write, Payload payload, Map<String, CompletableFuture<Response>> deliveries) {
+record Staged(
+        Write write,
+        Payload payload,
+        Map<String, CompletableFuture<Response>> deliveries,
+        Map<String, CompletableFuture<?>> proposals) {
+    Staged(Write write, Payload payload, Map<String, CompletableFuture<Response>> deliveries) {
+        this(write, payload, deliveries, new HashMap<>());
+    }
+
+    void proposedTo(String node, CompletableFuture<Response> answer) {
+        proposals.merge(node, answer, CompletableFuture::allOf);
+    }
+
+    /** By node of a large upload, what completes when no vote can claim it any more. */
+    Map<String, CompletableFuture<?>> lastUses() {
+        return Maps.transformEntries(deliveries, (node, delivery) -> proposals.getOrDefault(node, delivery));
+    }
+
     Staged withMd5(ByteString md5) {
-        return new Staged(write.toBuilder().setMd5(md5).build(), payload, deliveries);
+        return new Staged(write.toBuilder().setMd5(md5).build(), payload, deliveries, proposals);
     }
 
     boolean matches(Write other) {

@@ -5,7 +5,6 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Request;
-import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Write;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,16 +53,16 @@ final class Uploader {
         }
     }
 
-    /** Frees what no vote has claimed. Best effort: a node drops an idle upload by itself. */
+    /** Frees what no vote claims. Best effort: a node drops an idle upload by itself. */
     void discard(Staged staged) {
-        discard(staged.payload(), staged.deliveries());
+        discard(staged.payload(), staged.lastUses());
     }
 
-    private void discard(Payload payload, Map<String, CompletableFuture<Response>> deliveries) {
+    private void discard(Payload payload, Map<String, ? extends CompletableFuture<?>> lastUses) {
         Request request =
                 Request.newBuilder().setDiscardUpload(payload.getUpload()).build();
-        deliveries.forEach((node, delivery) -> {
-            var _ = delivery.handle((_, _) -> node).thenCompose(_ -> peers.call(node, request));
+        lastUses.forEach((node, lastUse) -> {
+            var _ = lastUse.handle((_, _) -> node).thenCompose(_ -> peers.call(node, request));
         });
     }
 

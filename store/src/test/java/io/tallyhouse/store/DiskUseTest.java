@@ -116,6 +116,16 @@ class DiskUseTest extends ThreeNodeTest {
     }
 
     @Test
+    void aHolderThatMissesItsVoteKeepsNoSecondFile() {
+        cluster.refuse((to, request) -> to.equals("c") && request.hasAccept());
+
+        cluster.put("a", "k", bytes(1, LARGE));
+
+        cluster.awaitRepaired();
+        eventually(() -> assertThat(cluster.dataFiles("c")).hasSize(1));
+    }
+
+    @Test
     void anUploadReadsOnlyALittleAheadOfTheDisksAndOutrunsASilentNode() throws IOException {
         int size = 40 << 20;
         cluster.network.isolate("c");
