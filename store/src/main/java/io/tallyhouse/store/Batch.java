@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Location;
@@ -13,6 +14,7 @@ import io.tallyhouse.store.format.Tenures;
 import io.tallyhouse.store.format.Vote;
 import io.tallyhouse.store.format.Write;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ final class Batch {
 
     private final Index index;
     private final Packs packs;
+    private final RedoLog redo;
     private final LargeFiles files;
     private final BallotClock ballots;
     private final long nowMs;
@@ -40,9 +43,10 @@ final class Batch {
     private final List<Long> claimedUploads = new ArrayList<>();
     private Tenures tenures;
 
-    Batch(Index index, Packs packs, LargeFiles files, BallotClock ballots, long nowMs) {
+    Batch(Index index, Packs packs, RedoLog redo, LargeFiles files, BallotClock ballots, long nowMs) {
         this.index = index;
         this.packs = packs;
+        this.redo = redo;
         this.files = files;
         this.ballots = ballots;
         this.nowMs = nowMs;
@@ -141,13 +145,22 @@ final class Batch {
         return state.setLastSequence(ballots.next()).getLastSequence();
     }
 
-    /** Bytes are synced before the rows that name them. */
-    DiskState commit() throws IOException {
-        packs.sync();
+    /** Nothing is appended to the pack from now on, and no other file has its bytes. */
+    void finishPack(long pack) {
+        try {
+            packs.finish(pack);
+            redo.erase(pack);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    DiskState commit() {
         liveBytesByPack.forEach(
                 (pack, bytes) -> edit(Section.PACK_USE.key(pack), bytes > 0, () -> Longs.toByteArray(bytes)));
         state.setStamp(ballots.next()).setBallotCeiling(state.getStamp() + CEILING_MARGIN);
-        index.commit(edits, rows, state.build(), tenures);
+        index.commit(edits, rows, state.build(), tenures, this::log);
+        redo.end();
         packs.committed(liveBytesByPack);
         return index.state();
     }
@@ -155,6 +168,21 @@ final class Batch {
     /** Call whether or not the batch was committed. */
     void end() {
         claimedUploads.forEach(files::forget);
+    }
+
+    /** Either way, bytes are durable no later than the rows that name them. */
+    private boolean log(byte[] encodedEdits) {
+        try {
+            boolean logged = redo.append(packs.pending()
+                    .setPrevious(index.state().getStamp())
+                    .setStamp(state.getStamp())
+                    .setEdits(UnsafeByteOperations.unsafeWrap(encodedEdits))
+                    .build());
+            packs.write(!logged);
+            return logged;
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 
     private boolean store(Payload payload, Row.Builder row) {

@@ -47,7 +47,11 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
             throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
         }
-        Index index = new Index(resources.register(new Database(Directories.create(indexDirectory))));
+        Database database = resources.register(new Database(Directories.create(indexDirectory)));
+        RedoLog redo = resources.register(
+                new RedoLog(directory.resolve("redo"), RedoLog.LAP_BYTES, new RedoTarget(packDirectory, database)));
+        redo.replay(Index.stateIn(database).getStamp());
+        Index index = new Index(database);
         DiskState found = index.state();
         boolean isNew = found.getStamp() == 0;
         long fingerprint =
@@ -66,7 +70,7 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         DiskSpace space = new DiskSpace(directory, settings.get(StoreSettings.RESERVED_BYTES));
         Supplier<Batch> batches = () -> {
             packs.begin();
-            return new Batch(index, packs, files, ballots, clock.millis());
+            return new Batch(index, packs, redo, files, ballots, clock.millis());
         };
         BatchWriter writer = resources.register(new BatchWriter(batches, mark, space));
         // Beside the directory, so that emptying it on every node does not pass for a new cluster.

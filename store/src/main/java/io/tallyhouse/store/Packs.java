@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Location;
+import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +37,8 @@ final class Packs implements Closeable {
     private @Nullable FileChannel open;
     private long openPack;
     private long openBytes;
-    private boolean unsynced;
+    /** What this batch has appended and not yet finished writing. */
+    private ByteString pending = ByteString.EMPTY;
 
     Packs(Path directory, Index index, BallotClock numbers) throws IOException {
         this.directory = Directories.create(directory);
@@ -52,8 +54,12 @@ final class Packs implements Closeable {
         }
     }
 
-    Path path(long pack) {
+    static Path path(Path directory, long pack) {
         return directory.resolve(Long.toString(pack));
+    }
+
+    Path path(long pack) {
+        return path(directory, pack);
     }
 
     long liveBytes(long pack) {
@@ -68,7 +74,7 @@ final class Packs implements Closeable {
 
     /** Starts a batch. Bytes that a failed one left may not have reached the disk, so nothing goes after them. */
     void begin() {
-        if (unsynced || openBytes >= PACK_BYTES) {
+        if (!pending.isEmpty() || openBytes >= PACK_BYTES) {
             seal(openPack);
         }
     }
@@ -79,7 +85,7 @@ final class Packs implements Closeable {
         }
         try {
             FileChannel file = open == null ? create() : open;
-            unsynced = true;
+            pending = pending.concat(blocks);
             if (blocks.size() > buffer.remaining()) {
                 drain(file);
             }
@@ -94,11 +100,20 @@ final class Packs implements Closeable {
                 .build();
     }
 
-    void sync() throws IOException {
-        if (open != null && unsynced) {
+    /** A record of what this batch has appended. */
+    Redo.Builder pending() {
+        return Redo.newBuilder()
+                .setLocation(Location.newBuilder().setPack(openPack).setOffset(openBytes - pending.size()))
+                .setBlocks(pending);
+    }
+
+    void write(boolean sync) throws IOException {
+        if (open != null && !pending.isEmpty()) {
             drain(open);
-            open.force(false);
-            unsynced = false;
+            if (sync) {
+                open.force(false);
+            }
+            pending = ByteString.EMPTY;
         }
     }
 
@@ -110,12 +125,8 @@ final class Packs implements Closeable {
     }
 
     /** Within a batch: syncs and ends {@code pack} if it is the one being appended to. */
-    void finish(long pack) {
-        try {
-            sync();
-        } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
-        }
+    void finish(long pack) throws IOException {
+        write(true);
         seal(pack);
     }
 
@@ -140,7 +151,7 @@ final class Packs implements Closeable {
         fileBytes.put(pack, openBytes);
         open = null;
         openBytes = 0;
-        unsynced = false;
+        pending = ByteString.EMPTY;
         buffer.clear();
         try {
             file.close();
