@@ -103,6 +103,19 @@ None lost a commit or gave a wrong answer.
   the first's word. One later lost disk then looked like two to one of them. A replica now takes no list from a round in
   which it has answered a node that may found the group. That seed and the first 1,200 pass.
 
+## The long run with pairs
+
+After [the rules for lost disks changed](coming-back.md#safety-wins), a first run of 48,000 seeds stalled once, which that page lists. Seeds 1 to
+100,080 then ran on `6535066`, as 120 processes on 15 machines, in under four minutes. None failed.
+
+| simulated hours | commits | crashes | disks that lost data | moves | pairs that served | pairs that were rebuilt | vouches |
+|---|---|---|---|---|---|---|---|
+| 614 | 5,289,986 | 288,814 | 223,591 | 26,654 | 9,531 | 10,593 | 84,675 |
+
+The vouches are a real loss of strictness. Faults in a run are so dense that a lost disk often overlaps a reboot, which must now stop a shard, so
+those runs can no longer demand that it heal unaided. A review pointed out that this also excused a reboot that came long after the loss. One
+kind of pair now strikes 12 s apart, and gets no operator.
+
 ## Not covered
 
 The store, names and tenants, the root group and its planner, staged commits, compaction, and a graceful stop. Nor does a

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A recovering store node asked all its partners and believed whatever answered. An outside check broke that both ways.
+A recovering store node asked all its partners and believed whatever answered. Two faults at once broke that both ways.
 
 - **Wrong answers.** With two of three `store/` directories empty, or one empty and one provably old, beside a node that
   had missed the writes, all three logged "has caught up". Fifty committed files were absent, and their keys took other bytes.
