@@ -73,6 +73,11 @@ the request's deadline, and `TwoFaultsTest` caught it saying `UNKNOWN` of a refu
 
 ## One sync
 
+**This was built and then reverted, with the spacing of batches.** Commit 899505e has both, and the tests named below. It passed real power cuts,
+but in `TortureIT` a node whose disk had been full never wrote again. The log retried its checkpoint with RocksDB's `SyncWAL`, which on a
+log writer that has failed raises a background error, and RocksDB did not resume. A synced empty write in its place
+is the next thing to try. Test it on a disk that really fills: the model in `RedoLogTest` could not show this.
+
 | option | against |
 |---|---|
 | Sync the pack and the index at once | Still two flushes, and a row could name bytes that never arrived. |

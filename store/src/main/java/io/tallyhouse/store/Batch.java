@@ -3,7 +3,6 @@ package io.tallyhouse.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Location;
@@ -14,7 +13,6 @@ import io.tallyhouse.store.format.Tenures;
 import io.tallyhouse.store.format.Vote;
 import io.tallyhouse.store.format.Write;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +30,6 @@ final class Batch {
 
     private final Index index;
     private final Packs packs;
-    private final RedoLog redo;
     private final LargeFiles files;
     private final BallotClock ballots;
     private final long nowMs;
@@ -43,10 +40,9 @@ final class Batch {
     private final List<Long> claimedUploads = new ArrayList<>();
     private Tenures tenures;
 
-    Batch(Index index, Packs packs, RedoLog redo, LargeFiles files, BallotClock ballots, long nowMs) {
+    Batch(Index index, Packs packs, LargeFiles files, BallotClock ballots, long nowMs) {
         this.index = index;
         this.packs = packs;
-        this.redo = redo;
         this.files = files;
         this.ballots = ballots;
         this.nowMs = nowMs;
@@ -145,22 +141,13 @@ final class Batch {
         return state.setLastSequence(ballots.next()).getLastSequence();
     }
 
-    /** Nothing is appended to the pack from now on, and no other file has its bytes. */
-    void finishPack(long pack) {
-        try {
-            packs.finish(pack);
-            redo.erase(pack);
-        } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
-        }
-    }
-
-    DiskState commit() {
+    /** Bytes are synced before the rows that name them. */
+    DiskState commit() throws IOException {
+        packs.sync();
         liveBytesByPack.forEach(
                 (pack, bytes) -> edit(Section.PACK_USE.key(pack), bytes > 0, () -> Longs.toByteArray(bytes)));
         state.setStamp(ballots.next()).setBallotCeiling(state.getStamp() + CEILING_MARGIN);
-        index.commit(edits, rows, state.build(), tenures, this::log);
-        redo.end();
+        index.commit(edits, rows, state.build(), tenures);
         packs.committed(liveBytesByPack);
         return index.state();
     }
@@ -168,21 +155,6 @@ final class Batch {
     /** Call whether or not the batch was committed. */
     void end() {
         claimedUploads.forEach(files::forget);
-    }
-
-    /** Either way, bytes are durable no later than the rows that name them. */
-    private boolean log(byte[] encodedEdits) {
-        try {
-            boolean logged = redo.append(packs.pending()
-                    .setPrevious(index.state().getStamp())
-                    .setStamp(state.getStamp())
-                    .setEdits(UnsafeByteOperations.unsafeWrap(encodedEdits))
-                    .build());
-            packs.write(!logged);
-            return logged;
-        } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
-        }
     }
 
     private boolean store(Payload payload, Row.Builder row) {

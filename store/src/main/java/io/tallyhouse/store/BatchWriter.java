@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,9 +26,6 @@ final class BatchWriter implements Closeable {
     private static final int MAX_STEPS = 1_024;
     /** A batch of more rows keeps a core for long enough that commits' threads should be able to take it. */
     private static final int PROMPT_ROWS = 64;
-
-    /** A batch costs far more than a small put in it, so those of a busy node begin at least this far apart. */
-    private static final long BUSY_SPACING_NANOS = 1_000_000;
 
     private record Step(Consumer<Batch> action, CompletableFuture<DiskState> done) {}
 
@@ -91,15 +87,10 @@ final class BatchWriter implements Closeable {
         for (boolean stop = false; !stop; ) {
             List<Step> taken = new ArrayList<>();
             taken.add(Uninterruptibles.takeUninterruptibly(steps));
-            long startNanos = System.nanoTime();
             steps.drainTo(taken, MAX_STEPS);
             stop = taken.remove(STOP);
             if (!taken.isEmpty()) {
                 write(taken);
-            }
-            // A lone writer has nobody to share a batch with, and never waits.
-            if (taken.size() > 1) {
-                LockSupport.parkNanos(startNanos + BUSY_SPACING_NANOS - System.nanoTime());
             }
         }
     }

@@ -58,7 +58,7 @@ final class Compactor {
     }
 
     private void compact(long pack) throws IOException {
-        disk.writer().commit(batch -> batch.finishPack(pack));
+        disk.writer().commit(_ -> disk.packs().finish(pack));
         for (long offset = 0; disk.packs().liveBytes(pack) > 0; ) {
             List<Map.Entry<Long, String>> page = disk.index().packed(pack, offset, OBJECTS_PER_STEP);
             if (page.isEmpty()) {

@@ -38,12 +38,6 @@ final class Database implements Closeable {
         T run() throws RocksDBException;
     }
 
-    @FunctionalInterface
-    interface Log {
-        /** True if it has made these encoded edits durable, so that the database need not. */
-        boolean keep(byte[] edits);
-    }
-
     static {
         RocksDB.loadLibrary();
     }
@@ -55,7 +49,6 @@ final class Database implements Closeable {
             TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(20_000, 10_000, 0.5);
     private final Options options = new Options();
     private final WriteOptions synced = new WriteOptions().setSync(true);
-    private final WriteOptions unsynced = new WriteOptions();
     private final StampedLock closing = new StampedLock();
     private final FlushWatch flushes = new FlushWatch();
     private final RocksDB rocks;
@@ -119,8 +112,8 @@ final class Database implements Closeable {
         });
     }
 
-    /** Applies all of the edits or none, once they are durable. Of two for one key, the later wins. */
-    void write(List<Edit> edits, Log log) {
+    /** Applies and syncs all of the edits or none. Of two for one key, the later wins. */
+    void write(List<Edit> edits) {
         // RocksDB inserts a key fastest next to the one before. The sort is stable.
         edits.sort((first, second) -> Arrays.compareUnsigned(first.key, second.key));
         access(() -> {
@@ -132,26 +125,9 @@ final class Database implements Closeable {
                         batch.put(edit.key, edit.value);
                     }
                 }
-                rocks.write(log.keep(batch.data()) ? unsynced : synced, batch);
+                rocks.write(synced, batch);
             }
             return edits;
-        });
-    }
-
-    /** Applies what a {@link Log} kept, without a sync. */
-    void reapply(byte[] edits) {
-        access(() -> {
-            try (WriteBatch batch = new WriteBatch(edits)) {
-                rocks.write(unsynced, batch);
-            }
-            return edits;
-        });
-    }
-
-    void sync() {
-        access(() -> {
-            rocks.syncWal();
-            return rocks;
         });
     }
 
@@ -173,7 +149,6 @@ final class Database implements Closeable {
 
     private void closeOptions() {
         synced.close();
-        unsynced.close();
         options.close();
         compactDeletions.close();
         filter.close();

@@ -47,11 +47,7 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
             throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
         }
-        Database database = resources.register(new Database(Directories.create(indexDirectory)));
-        RedoLog redo = resources.register(
-                new RedoLog(directory.resolve("redo"), RedoLog.LAP_BYTES, new RedoTarget(packDirectory, database)));
-        redo.replay(Index.stateIn(database).getStamp());
-        Index index = new Index(database);
+        Index index = new Index(resources.register(new Database(Directories.create(indexDirectory))));
         DiskState found = index.state();
         boolean isNew = found.getStamp() == 0;
         long fingerprint =
@@ -70,7 +66,7 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         DiskSpace space = new DiskSpace(directory, settings.get(StoreSettings.RESERVED_BYTES));
         Supplier<Batch> batches = () -> {
             packs.begin();
-            return new Batch(index, packs, redo, files, ballots, clock.millis());
+            return new Batch(index, packs, files, ballots, clock.millis());
         };
         BatchWriter writer = resources.register(new BatchWriter(batches, mark, space));
         // Beside the directory, so that emptying it on every node does not pass for a new cluster.

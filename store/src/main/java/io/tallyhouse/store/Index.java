@@ -27,16 +27,12 @@ final class Index {
 
     Index(Database database) {
         this.database = database;
-        this.state = stateIn(database);
+        this.state = database.get(Section.STATE.key())
+                .map(bytes -> Formats.parse(DiskState.parser(), bytes))
+                .orElse(DiskState.getDefaultInstance());
         this.tenures = database.get(Section.GROUPS.key())
                 .map(bytes -> Formats.parse(Tenures.parser(), bytes))
                 .orElse(Tenures.getDefaultInstance());
-    }
-
-    static DiskState stateIn(Database database) {
-        return database.get(Section.STATE.key())
-                .map(bytes -> Formats.parse(DiskState.parser(), bytes))
-                .orElse(DiskState.getDefaultInstance());
     }
 
     Tenures tenures() {
@@ -144,8 +140,7 @@ final class Index {
     }
 
     /** Syncs {@code edits} together with new rows, of which a default one is a removal, and the new state. */
-    void commit(
-            List<Database.Edit> edits, Map<String, Row> rows, DiskState next, Tenures nextTenures, Database.Log log) {
+    void commit(List<Database.Edit> edits, Map<String, Row> rows, DiskState next, Tenures nextTenures) {
         Map<String, ByteString> encoded = new HashMap<>();
         rows.forEach((key, row) -> {
             ByteString bytes = row.toByteString();
@@ -161,7 +156,7 @@ final class Index {
         if (!nextTenures.equals(tenures)) {
             edits.add(new Database.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
         }
-        database.write(edits, log);
+        database.write(edits);
         encoded.forEach(recent::put);
         // In this order, so that a group never shows as held before the recovery that it needs does.
         state = next;

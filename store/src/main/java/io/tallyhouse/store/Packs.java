@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Location;
-import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,8 +36,7 @@ final class Packs implements Closeable {
     private @Nullable FileChannel open;
     private long openPack;
     private long openBytes;
-    /** What this batch has appended and not yet finished writing. */
-    private ByteString pending = ByteString.EMPTY;
+    private boolean unsynced;
 
     Packs(Path directory, Index index, BallotClock numbers) throws IOException {
         this.directory = Directories.create(directory);
@@ -54,12 +52,8 @@ final class Packs implements Closeable {
         }
     }
 
-    static Path path(Path directory, long pack) {
-        return directory.resolve(Long.toString(pack));
-    }
-
     Path path(long pack) {
-        return path(directory, pack);
+        return directory.resolve(Long.toString(pack));
     }
 
     long liveBytes(long pack) {
@@ -74,7 +68,7 @@ final class Packs implements Closeable {
 
     /** Starts a batch. Bytes that a failed one left may not have reached the disk, so nothing goes after them. */
     void begin() {
-        if (!pending.isEmpty() || openBytes >= PACK_BYTES) {
+        if (unsynced || openBytes >= PACK_BYTES) {
             seal(openPack);
         }
     }
@@ -85,7 +79,7 @@ final class Packs implements Closeable {
         }
         try {
             FileChannel file = open == null ? create() : open;
-            pending = pending.concat(blocks);
+            unsynced = true;
             if (blocks.size() > buffer.remaining()) {
                 drain(file);
             }
@@ -100,20 +94,11 @@ final class Packs implements Closeable {
                 .build();
     }
 
-    /** A record of what this batch has appended. */
-    Redo.Builder pending() {
-        return Redo.newBuilder()
-                .setLocation(Location.newBuilder().setPack(openPack).setOffset(openBytes - pending.size()))
-                .setBlocks(pending);
-    }
-
-    void write(boolean sync) throws IOException {
-        if (open != null && !pending.isEmpty()) {
+    void sync() throws IOException {
+        if (open != null && unsynced) {
             drain(open);
-            if (sync) {
-                open.force(false);
-            }
-            pending = ByteString.EMPTY;
+            open.force(false);
+            unsynced = false;
         }
     }
 
@@ -125,8 +110,12 @@ final class Packs implements Closeable {
     }
 
     /** Within a batch: syncs and ends {@code pack} if it is the one being appended to. */
-    void finish(long pack) throws IOException {
-        write(true);
+    void finish(long pack) {
+        try {
+            sync();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
         seal(pack);
     }
 
@@ -151,7 +140,7 @@ final class Packs implements Closeable {
         fileBytes.put(pack, openBytes);
         open = null;
         openBytes = 0;
-        pending = ByteString.EMPTY;
+        unsynced = false;
         buffer.clear();
         try {
             file.close();
