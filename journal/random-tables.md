@@ -94,6 +94,7 @@ plan, which keeps our manifests under test for the filters that Arrow cannot app
 | narrows a constant to an older file's type | filters on a widened column whose constant the old type lacks, but not their plans |
 | rounds a `double` partition to a float, and never matches a UUID partition | comparisons of those columns |
 | looks for a `truncate` or `hour` outside its type | comparisons of that column, while a row is in such a partition |
+| truncates the prefix of a `not-starts-with`, and skips that whole partition | that check, with a prefix longer than the column's `truncate` |
 | hashes the decimals -128, -32768 and so on with a byte too many | those constants on a bucketed column |
 | finds no deletes in a partition of NaN | readings while the table has one |
 | cannot write a NaN partition, writes rows twice if both zeros are partitions, and raises a bound to a surrogate | those writes |

@@ -126,6 +126,14 @@ def test_looks_for_a_partition_that_is_outside_its_type(table_of: MakeTable) -> 
     assert projected.bind(schema) == AlwaysFalse()
 
 
+def test_truncates_a_negated_prefix(table_of: MakeTable) -> None:
+    """So it skips the partition `a`, though the value `a` does not start with `ab`."""
+    schema = table_of(types.StringType()).schema()
+    negated: Any = expression(schema, check("not-starts-with", "ab"))
+    projected = TruncateTransform(1).project("c", negated.bind(schema))
+    assert projected == expression(schema, check("not-starts-with", "a"))
+
+
 def test_takes_a_required_field_of_a_null_struct_for_present(table_of: MakeTable) -> None:
     table = table_of(types.StructType(types.NestedField(2, "k", INT, required=True)), None)
     assert found(table, {"type": "not-null", "term": "c.k"}) == [None]

@@ -92,6 +92,11 @@ public final class PyIcebergLimits {
                 .distinct()
                 .flatMap(field -> subject.partitioning(field).stream())
                 .toList();
+        if (partitionings.stream()
+                .anyMatch(field -> field.transform().name() == Transform.Name.TRUNCATE
+                        && negatesALongerPrefix(filter, field, false))) {
+            return Optional.of("it truncates a negated prefix");
+        }
         return filter.checks()
                 .filter(check -> !check.constants().isEmpty())
                 .flatMap(check -> Stream.concat(
@@ -154,6 +159,17 @@ public final class PyIcebergLimits {
         }
         return Optional.of("it looks for a partition that is outside its type")
                 .filter(_ -> !contents.rows().stream().allMatch(field::fits));
+    }
+
+    private static boolean negatesALongerPrefix(Filter filter, Partitioning field, boolean negated) {
+        if (filter instanceof Filter.Check check) {
+            return check.column().equals(field.source())
+                    && check.op() == (negated ? Filter.Op.STARTS_WITH : Filter.Op.NOT_STARTS_WITH)
+                    && check.constants().getFirst() instanceof String prefix
+                    && prefix.codePoints().count() > field.transform().width();
+        }
+        return filter.parts().stream()
+                .anyMatch(part -> negatesALongerPrefix(part, field, negated != filter instanceof Filter.Not));
     }
 
     private static boolean isValueOf(Type former, Column column, Object constant) {
