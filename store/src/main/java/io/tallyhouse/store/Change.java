@@ -67,17 +67,6 @@ final class Change {
         return proposedOwnBytes;
     }
 
-    /** What to propose for a key with no row, if the caller's bytes travel in a proposal. */
-    Optional<Proposal> inlineProposal() {
-        return Optional.ofNullable(own)
-                .filter(staged -> staged.payload().hasBlocks())
-                .map(staged -> Proposal.newBuilder()
-                        .setKey(key)
-                        .setWrite(withNewId(staged.write()))
-                        .setPayload(staged.payload())
-                        .build());
-    }
-
     Optional<Write> applyTo(Optional<Write> current) {
         return rule.apply(current);
     }

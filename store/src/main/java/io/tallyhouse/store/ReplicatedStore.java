@@ -24,13 +24,11 @@ final class ReplicatedStore implements ObjectStore {
     private static final int SINGLE_READS_AT_ONCE = 16;
 
     private final Coordinator coordinator;
-    private final Creator creator;
     private final Checker checker;
     private final Lister lister;
 
     ReplicatedStore(Coordinator coordinator) {
         this.coordinator = coordinator;
-        this.creator = new Creator(coordinator);
         this.checker = new Checker(coordinator);
         this.lister = new Lister(coordinator, checker);
     }
@@ -46,7 +44,7 @@ final class ReplicatedStore implements ObjectStore {
                 .withMd5(md5.get());
         Change change = Change.create(key, staged);
         try {
-            creator.create(change);
+            coordinator.proposer().apply(List.of(change));
         } catch (RequestException failure) {
             throw change.proposedOwnBytes() ? unknown("storing " + key, failure) : failure;
         } finally {

@@ -4,12 +4,10 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Append;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Feed;
 import io.tallyhouse.store.format.FeedEntry;
-import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Read;
 import io.tallyhouse.store.format.Reads;
@@ -25,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers other nodes, and this one. It runs on I/O threads, so whatever may touch the disk is handed on. */
@@ -62,8 +59,11 @@ record Requests(
                                 () -> acceptor.prepare(request.getPrepare()))
                         .thenApply(votes ->
                                 withPacts(votes, () -> request.getPrepare().getKeys(0)));
-            case ACCEPT -> accept(request.getAccept(), admit);
-            case OFFER -> relay(request);
+            case ACCEPT ->
+                acceptor.accept(request.getAccept(), admit)
+                        .thenApply(grants -> withPacts(
+                                grants,
+                                () -> request.getAccept().getProposals(0).getKey()));
             case SCAN ->
                 inPlacement(epoch, _ -> {
                     recovery.requireCaughtUp();
@@ -93,26 +93,6 @@ record Requests(
             }
             case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the store request");
         };
-    }
-
-    private CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit) {
-        String key = accept.getProposals(0).getKey();
-        Predicate<Pact> binding = pact -> coordinator.placement().holders(key).areBoundBy(pact);
-        return acceptor.accept(accept, admit, binding).thenApply(grants -> withPacts(grants, () -> key));
-    }
-
-    /** A node that would have to wait for its disk declines, since the other two need not wait for it. */
-    private CompletableFuture<Response> relay(Request request) {
-        Accept offer = request.getOffer();
-        Holders holders = coordinator.placement().holders(offer.getProposals(0).getKey());
-        CompletableFuture<Outcome> outcome =
-                holders.epoch() == request.getEpoch() && acceptor.canPromiseAtOnce(offer.getBallot())
-                        ? new Relay(coordinator.peers(), holders, request).run()
-                        : CompletableFuture.completedFuture(Outcome.DECLINED);
-        return outcome.thenApply(known -> Response.newBuilder()
-                .setOutcome(known)
-                .setClock(coordinator.ballots().next())
-                .build());
     }
 
     /** Read after the votes, so each of those either is in the feed before a pact or is answered with it. */

@@ -74,7 +74,6 @@ final class TestCluster implements AutoCloseable {
     private final Path root;
     private volatile ClusterMap map;
     private final Map<String, Running> running = new ConcurrentHashMap<>();
-    private volatile boolean relaying = true;
     private volatile Interceptor interceptor = (_, _, _) -> AT_ONCE;
 
     TestCluster(Path root, int size) {
@@ -272,11 +271,6 @@ final class TestCluster implements AutoCloseable {
                 : AT_ONCE);
     }
 
-    /** From now on every put takes two rounds, as one does whose offer is declined. */
-    void declineOffers() {
-        relaying = false;
-    }
-
     void heal() {
         intercept((_, _, _) -> AT_ONCE);
         network.heal();
@@ -369,12 +363,8 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
-            Request parsed = Formats.parse(Request.parser(), request);
-            if (!relaying && (parsed.hasOffer() || parsed.getAccept().getRelayed())) {
-                return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("declined by the test"));
-            }
             return interceptor
-                    .release(self(), node, parsed)
+                    .release(self(), node, Formats.parse(Request.parser(), request))
                     .thenCompose(_ -> real.call(node, service, request, timeout));
         }
 
