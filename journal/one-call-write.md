@@ -106,6 +106,7 @@ rewrite a file whose partition the client already knows, so those still take two
 
 ## The whole write
 
-`bench commit --one-call` times it against the same command without the flag. A trial at 150 writes a second found every write there exactly once, both
+`bench commit --one-call` times it against the same command without the flag. [On nine full machines](write-path.md#the-first-round-of-changes) it
+shortened a write by a third, for 4% less CPU, in one run each. An earlier trial at 150 writes a second found every write there exactly once, both
 ways. It says nothing of the gain: three new nodes shared three cores of a busy machine, and both runs came to about 19 ms of CPU a write, over six times the usual.
 The two-step generator builds its files ahead of time and this one builds each when it is due, which counts slightly against one call.

@@ -36,6 +36,13 @@ and falls only when more puts share one.
 
 ## One round trip
 
+**This was built and then withdrawn.** Commit `1121ddb` has it. `FaultsUnderLoadTest` failed once under overlapping faults: a put was refused, though
+its bytes had been read. We blamed the relay, whose offer can win, be deleted and be replaced while its caller has gone on to the rounds, and we took it
+out. That guess was at best half right. Side by side, the test then failed so in 4 of 283 runs with the relay, and in 2 of 284 without. In 397 more runs
+without it, both failures were `ALREADY_EXISTS`, which is the sequence that [write-once.md](write-once.md) names among its traps. **That fault is still
+open.** A put that may have proposed its own bytes cannot tell losing a race from winning and being deleted. Mend that first, and then bring the relay
+back: [it shortened the whole write by a third](write-path.md#the-first-round-of-changes) on nine full machines.
+
 | option | verdict |
 |---|---|
 | A standing leader for each group | It needs an election or a lease, and a second set of rules for witnesses and moves. Not built. |

@@ -180,7 +180,9 @@ On `343a356`, each on a machine of 8 cores, with the clock library unchanged:
 | `--seconds 300 --seed 6` | 17 | 10,953 | the same, under [the stricter rule](coming-back.md#safety-wins) |
 | `--all --seconds 150 --seed 41` | 5 | 15,527 | the same; the drain took 225 s at a load average of 70 |
 
-The attempt before it failed seeds 5 and 41 for a reason outside the nodes. Those machines give ports from 16384 on to outgoing
+All three passed again on `d4018a7`. In between, seed 41 caught the store's [redo log](small-uploads.md#one-sync) never recovering from a full disk.
+
+The first attempt failed seeds 5 and 41 for a reason outside the nodes. Those machines give ports from 16384 on to outgoing
 connections, and one took a node's port while it was down. Scratch clusters now use lower ports. Seed 41 also failed once on 4 shared
 cores, when the removal of a node did not end within its four minutes.
 
