@@ -76,6 +76,15 @@ Most of the seeds 1 to 990 ran on one node while the faults were being fixed. Af
 The first run on three nodes was stopped after five minutes. It shared its four cores with builds and two other test runs, at a load of 175, and three of
 the first statements passed the test's limit of 30 s, since their processes have a low priority. The test now waits two minutes, as the other cluster tests do.
 
+The hour on `3986485` drew 964 tables from seed 10000 on, and compared 148,857 filters. SQL, `T/files`, `T/plan` and the Java client gave no wrong
+row. **Nine seeds failed, and the hour must be run again.**
+
+| seeds | failure | whose |
+|---|---|---|
+| 10397, 10447, 10456, 10783, 10817, 10827 | An `int` whose `truncate` overflows is filed under the least `int`. Once the column is widened, the true partition fits, and it is not the stored one. In 10397 PyIceberg then missed rows. | Ours, and **open**. Manifests of a widened column could show the true partition. |
+| 10138, 10671 | A `not-starts-with` skipped a `truncate` partition. | PyIceberg's; now left out. |
+| 10911 | PyIceberg missed rows of a null struct, for `is-null` on a field that had been required. | It looks like PyIceberg's known fault with such fields. Not shown, and **open**. |
+
 ## What is left out for PyIceberg
 
 `PyIcebergLimits` has these cases, and a run counts each. `test_pyiceberg_faults.py` shows the faults with no server, and fails when an upgrade
