@@ -54,6 +54,25 @@ row, so the rendering is refused with the remedy instead.
 We file `1964-08-20 00:00:00.999999` by the specification, and Java engines still file it a day early. An equality delete of theirs for that
 one row is then in another partition than our row, and no reader applies it.
 
+## A stand-in is no value to store
+
+The least `int` was first stored as the partition of an `int` whose `truncate` overflows. An hour of random tables showed the flaw in six
+seeds: once the column is a `long`, the true partition fits, engines look for it, and new rows with the same value go there. One partition
+had become two, so an equality delete in one also missed the rows of the other.
+
+| option | verdict |
+|---|---|
+| Translate the least `int` wherever a `long` partition is shown | Not built. Deletes and compaction go by the stored bytes, which would still differ. |
+| **Store the true value, and show the nearest `int` while the column is one** | A stored partition has 64 bits anyway. Two lines in `Partitions`, and every reader follows. |
+
+That was not enough for manifests. A widening makes no snapshot, so the head is itself from before it, and keeps its narrow partition values
+for Java's time travel. No number suits both readers. A rendering that meets such a partition now starts again with longs and no partition
+ranges, since Java would read half of each bound and prune by it. Java's time travel then fails aloud on a filter by that column, where the
+other choice had every engine miss rows of the head in silence.
+
+No other transform has the fault. A `long` or an `hour` cannot be widened, a decimal that does not fit is refused, and a bucket hashes an `int`
+as a `long`. A file that a Java engine filed under the wrapped value stays there, as in any catalog, and our readers allow for it.
+
 ## Bloom filters
 
 We guessed that DuckDB wrote them wrongly. Its source shows that it reads them wrongly: it hashes a BLOB's escaped text. The same function

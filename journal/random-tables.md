@@ -81,9 +81,9 @@ row. **Nine seeds failed, and the hour must be run again.**
 
 | seeds | failure | whose |
 |---|---|---|
-| 10397, 10447, 10456, 10783, 10817, 10827 | An `int` whose `truncate` overflows is filed under the least `int`. Once the column is widened, the true partition fits, and it is not the stored one. In 10397 PyIceberg then missed rows. | Ours, and **open**. Manifests of a widened column could show the true partition. |
+| 10397, 10447, 10456, 10783, 10817, 10827 | An `int` whose `truncate` overflows is filed under the least `int`. Once the column is widened, the true partition fits, and it is not the stored one. In 10397 PyIceberg then missed rows. | Ours, and fixed: see [the journal of pruning](pruning.md#a-stand-in-is-no-value-to-store). |
 | 10138, 10671 | A `not-starts-with` skipped a `truncate` partition. | PyIceberg's; now left out. |
-| 10911 | PyIceberg missed rows of a null struct, for `is-null` on a field that had been required. | It looks like PyIceberg's known fault with such fields. Not shown, and **open**. |
+| 10911 | PyIceberg missed rows of a null struct, for `is-null` on a field that had been required. | PyIceberg's. It binds the filter again to each file's schema, where the field is still required, and `is-null` becomes false. Its plan is right. Shown with no server, and left out only for its scans, and only for rows whose struct is null. |
 
 ## What is left out for PyIceberg
 
@@ -97,7 +97,7 @@ plan, which keeps our manifests under test for the filters that Arrow cannot app
 | needs the optional `pyiceberg-core`, which conda-forge lacks, to write other transforms than identity | those writes |
 | has only the years 1 to 9999 | writing other years; filters on which it overflows |
 | lets a null or NaN pass some negated checks, and tells the zeros apart in a set | only the rows whose fate hangs on that check |
-| takes a required field of a null struct for present | the same; writes that are partitioned by one |
+| takes a field of a null struct for present if it is required, or was when the file was written | the same; writes that are partitioned by one |
 | reads and writes a null list or map of structs as empty | the difference between those two |
 | takes infinity for no `float` | filters with that constant |
 | narrows a constant to an older file's type | filters on a widened column whose constant the old type lacks, but not their plans |

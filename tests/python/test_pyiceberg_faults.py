@@ -143,6 +143,16 @@ def test_takes_a_required_field_of_a_null_struct_for_present(table_of: MakeTable
         append(table, [{"c": None}])
 
 
+def test_takes_a_field_of_a_null_struct_for_present_in_files_from_when_it_was_required(table_of: MakeTable) -> None:
+    inner = types.StructType(types.NestedField(3, "v", INT))
+    table = table_of(types.StructType(types.NestedField(2, "k", inner, required=True)), None)
+    table.update_schema().make_column_optional(("c", "k")).commit()
+    is_null = {"type": "is-null", "term": "c.k"}
+    assert len(plan(table, is_null)) == 1
+    assert found(table) == [None]
+    assert found(table, is_null) == []
+
+
 def test_reads_a_null_list_of_structs_as_empty(table_of: MakeTable) -> None:
     assert found(table_of(types.ListType(2, types.StructType(types.NestedField(3, "k", INT))), None)) == [[]]
 

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg;
 
 import static org.apache.iceberg.expressions.Expressions.equal;
 import static org.apache.iceberg.expressions.Expressions.isNull;
+import static org.apache.iceberg.expressions.Expressions.lessThan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +49,33 @@ class RenderedBoundsTest {
         assertThat(Lake.tasks(lake.engine(table).newScan().includeColumnStats()))
                 .extracting(task -> task.file().lowerBounds().get(1).remaining())
                 .containsExactly(Double.BYTES, Double.BYTES);
+    }
+
+    @Test
+    void aTruncationBelowTheLeastIntIsShownTrulyOnceTheColumnIsALong() {
+        create(Types.IntegerType.get(), spec -> spec.truncate("v", 100));
+        append(0, 5, 2);
+        long ordinary = lake.engine(table).currentSnapshot().snapshotId();
+        String old = append(Integer.MIN_VALUE, Integer.MIN_VALUE + 1, 2);
+        long overflowed = lake.engine(table).currentSnapshot().snapshotId();
+        assertThat(Lake.paths(scan().filter(lessThan("v", 0)))).containsExactly(old);
+
+        lake.engine(table)
+                .updateSchema()
+                .updateColumn("v", Types.LongType.get())
+                .commit();
+        assertThat(Lake.paths(scan().filter(equal("v", Integer.MIN_VALUE)))).containsExactly(old);
+        String added = append(-2147483700L, (long) Integer.MIN_VALUE, 2);
+
+        assertThat(Lake.paths(scan().filter(equal("v", Integer.MIN_VALUE)))).containsExactlyInAnyOrder(old, added);
+        assertThat(Lake.tasks(scan().filter(lessThan("v", 0))))
+                .extracting(task -> task.partition().get(0, Long.class))
+                .containsExactly(-2147483700L, -2147483700L);
+        assertThat(Lake.paths(scan().useSnapshot(ordinary).filter(equal("v", 5))))
+                .hasSize(1);
+        assertThat(Lake.paths(scan().useSnapshot(overflowed))).hasSize(2);
+        assertThatThrownBy(() -> Lake.paths(scan().useSnapshot(overflowed).filter(lessThan("v", 0))))
+                .hasMessageContaining("Wrong class");
     }
 
     @Test

@@ -83,10 +83,10 @@ record LeadingRanges(ImmutableRangeSet<Position> ranges) {
                 : Optional.of(rest.span().lowerEndpoint().bytes());
     }
 
-    /** A time may be filed one period off. An int that was filed as the least int lies above its floor as a long. */
+    /** A time may be filed one period off. A truncated int that is shown as the least int is stored below it. */
     private static Range<Position> near(Derivation field, @Nullable Object least, @Nullable Object greatest) {
-        long below = Filing.isPeriod(field) ? 1 : 0;
-        long above = field.kind() == Derivation.Kind.TRUNCATE ? field.width() - 1 : below;
+        long above = Filing.isPeriod(field) ? 1 : 0;
+        long below = field.kind() == Derivation.Kind.TRUNCATE ? field.width() - 1 : above;
         return encoded(shifted(least, -below), shifted(greatest, above));
     }
 

@@ -206,9 +206,11 @@ public final class ManifestLists {
 
     private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
         DraftList draft;
-        try (StoredChanges changes = new StoredChanges(catalog.tables(), series.table(), largeRenderings)) {
-            draft = new SnapshotRenderer(renderings, series.table(), rendition(series, snapshot), snapshot, changes)
-                    .render(base, series.noteName());
+        Rendition rendition = rendition(series, snapshot);
+        try {
+            draft = draft(series, rendition, snapshot, base);
+        } catch (Rendition.TooNarrowException _) {
+            draft = draft(series, rendition.wide(), snapshot, base);
         }
         // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
         long files = draft.list().manifests().stream().mapToLong(Run::liveFiles).sum();
@@ -217,6 +219,13 @@ public final class ManifestLists {
         }
         StoredObject winner = renderings.record(series.table(), draft.note());
         return winner.equals(draft.list().object()) ? draft.list() : read(snapshot.getId(), winner);
+    }
+
+    private DraftList draft(Series series, Rendition rendition, Snapshot snapshot, Optional<ManifestList> base) {
+        try (StoredChanges changes = new StoredChanges(catalog.tables(), series.table(), largeRenderings)) {
+            return new SnapshotRenderer(renderings, series.table(), rendition, snapshot, changes)
+                    .render(base, series.noteName());
+        }
     }
 
     /** A commit does not need its rendering, which a load can make later. */
@@ -235,7 +244,7 @@ public final class ManifestLists {
                     ? Optional.of(new SnapshotRenderer(renderings, head.table(), rendition, snapshot, append)
                             .render(base, series.noteName()))
                     : Optional.empty();
-        } catch (RequestException failure) {
+        } catch (RequestException | Rendition.TooNarrowException failure) {
             LOG.warn(
                     "Snapshot {} of table {} was not rendered with its commit",
                     snapshot.getId(),

@@ -25,6 +25,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.LongType;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,18 @@ import org.jspecify.annotations.Nullable;
  * How one snapshot's files are shown to engines, so that none prunes wrongly. PyIceberg decodes every snapshot's bounds by
  * the present types, and Java's time travel by the snapshot's own. An int in eight bytes suits both. A float does not, so
  * a snapshot from before its widening shows no bounds for it. Only partition values keep that snapshot's types, since
- * readers can widen those but not narrow them.
+ * readers can widen those but not narrow them, unless one of them fits only the present type.
  */
 final class Rendition {
-    private static final Pattern LIST_NAME = Pattern.compile("/list-[0-9]+(-as[0-9]+)?-[^/]*$");
+    /** The snapshot has a partition that its own types cannot show. It must be rendered by {@link #wide}. */
+    static final class TooNarrowException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
+    private static final Pattern LIST_NAME = Pattern.compile("/list-[0-9]+(-as[0-9]+w?)?-[^/]*$");
+
+    private final TableId table;
+    private final boolean isWide;
     private final TableLayout layout;
     private final Schema then;
     private final Map<Integer, PartitionSpec> specs = new HashMap<>();
@@ -45,12 +53,23 @@ final class Rendition {
 
     /** @param then the snapshot's schema */
     Rendition(TableId table, TableLayout layout, Schema then) {
+        this(table, layout, then, false);
+    }
+
+    private Rendition(TableId table, TableLayout layout, Schema then, boolean isWide) {
+        this.table = table;
+        this.isWide = isWide;
         this.layout = layout;
         this.then = then;
         this.files = new ContentFiles(table, this::spec);
         boolean differs = layout.specs().values().stream().anyMatch(this::isNarrowerThen)
                 || layout.measuredColumns().keySet().stream().anyMatch(this::wasFloat);
-        this.mark = differs ? "-as" + then.schemaId() : "";
+        this.mark = differs ? "-as" + then.schemaId() + (isWide ? "w" : "") : "";
+    }
+
+    /** With partition values in the present types. Java's time travel fails on them, but no reader misses a row. */
+    Rendition wide() {
+        return new Rendition(table, layout, then, true);
     }
 
     /** It tells whether the list's manifests keep to an earlier schema. */
@@ -68,6 +87,7 @@ final class Rendition {
     }
 
     ContentFile<?> file(FileEntry entry) {
+        requireExact(entry);
         List<ColumnMetrics> columns = entry.getColumnsList().stream()
                 .map(column -> shown(entry, column))
                 .toList();
@@ -86,8 +106,11 @@ final class Rendition {
     /** The ranges of a manifest's partition values. Null if one of them cannot be shown to suit every engine. */
     @Nullable
     List<PartitionFieldSummary> summaries(ManifestFile written) {
-        List<NestedField> fields =
-                layout.spec(written.partitionSpecId()).partitionType().fields();
+        PartitionSpec spec = layout.spec(written.partitionSpecId());
+        if (isWide && isNarrowerThen(spec)) {
+            return null;
+        }
+        List<NestedField> fields = spec.partitionType().fields();
         List<PartitionFieldSummary> shown = new ArrayList<>();
         for (PartitionFieldSummary summary : written.partitions()) {
             Type type = fields.get(shown.size()).type();
@@ -106,6 +129,23 @@ final class Rendition {
                     summary.containsNull(), summary.containsNaN(), widened(type, lower), widened(type, upper)));
         }
         return shown;
+    }
+
+    /** The least int stands in for a truncation that is below it, and a reader that takes it for a long would skip it. */
+    private void requireExact(FileEntry entry) {
+        PartitionSpec shown = spec(entry.getSpecId());
+        PartitionSpec present = layout.spec(entry.getSpecId());
+        if (shown.schema().schemaId() == present.schema().schemaId() || shown.isUnpartitioned()) {
+            return;
+        }
+        for (int position = 0; position < shown.fields().size(); position++) {
+            int source = shown.fields().get(position).sourceId();
+            if (changed(source, present.schema(), TypeID.INTEGER, TypeID.LONG)
+                    && Partitions.value(entry.getPartition(), position, LongType.get()) instanceof Long value
+                    && value < Integer.MIN_VALUE) {
+                throw new TooNarrowException();
+            }
+        }
     }
 
     private ColumnMetrics shown(FileEntry entry, ColumnMetrics column) {
@@ -134,7 +174,7 @@ final class Rendition {
     }
 
     private PartitionSpec narrowed(PartitionSpec spec) {
-        return isNarrowerThen(spec) ? CoreInternals.bindUnchecked(spec.toUnbound(), then) : spec;
+        return !isWide && isNarrowerThen(spec) ? CoreInternals.bindUnchecked(spec.toUnbound(), then) : spec;
     }
 
     private boolean changed(int fieldId, Schema now, TypeID from, TypeID to) {

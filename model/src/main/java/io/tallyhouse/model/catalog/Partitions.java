@@ -12,7 +12,10 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
@@ -38,6 +41,8 @@ public final class Partitions {
 
     private static final byte ESCAPED_ZERO = 1;
 
+    private static final Pattern TRUNCATION = Pattern.compile("truncate\\[([0-9]+)]");
+
     private Partitions() {}
 
     public static ByteString encode(PartitionSpec spec, StructLike partition) {
@@ -46,7 +51,7 @@ public final class Partitions {
         }
         ByteArrayDataOutput out = ByteStreams.newDataOutput();
         for (int position = 0; position < spec.fields().size(); position++) {
-            write(out, partition.get(position, Object.class));
+            write(out, exact(spec.fields().get(position), partition.get(position, Object.class)));
         }
         return ByteString.copyFrom(out.toByteArray());
     }
@@ -106,6 +111,21 @@ public final class Partitions {
         return read(in, type);
     }
 
+    /**
+     * A truncated int that is below its type's range is shown as the least int. What is stored is the true value, which
+     * the same rows have once the column is a long.
+     */
+    private static @Nullable Object exact(PartitionField field, @Nullable Object value) {
+        if ((value instanceof Integer || value instanceof Long) && ((Number) value).longValue() == Integer.MIN_VALUE) {
+            Matcher truncation = TRUNCATION.matcher(field.transform().toString());
+            if (truncation.matches()) {
+                return (long) Integer.MIN_VALUE
+                        - Math.floorMod(Integer.MIN_VALUE, Integer.parseInt(truncation.group(1)));
+            }
+        }
+        return value;
+    }
+
     private static void write(ByteArrayDataOutput out, @Nullable Object value) {
         switch (value) {
             case null -> out.write(NULL);
@@ -159,7 +179,7 @@ public final class Partitions {
         return switch (type.typeId()) {
             case UNKNOWN -> null;
             case BOOLEAN -> word != 0;
-            case INTEGER, DATE -> Math.toIntExact(word);
+            case INTEGER, DATE -> Math.toIntExact(Math.max(word, Integer.MIN_VALUE));
             case FLOAT -> (float) Double.longBitsToDouble(flipNegative(word));
             case DOUBLE -> Double.longBitsToDouble(flipNegative(word));
             default -> word;

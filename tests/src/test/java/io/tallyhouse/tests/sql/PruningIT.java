@@ -83,7 +83,9 @@ class PruningIT extends SqlTest {
         assertFound(3, "v < 0", lessThan("v", 0));
         assertThat(partitions()).containsExactlyInAnyOrder(0, Integer.MIN_VALUE, Integer.MIN_VALUE, Integer.MIN_VALUE);
         run("ALTER TABLE t ALTER v TYPE BIGINT");
+        run("INSERT INTO t VALUES (-2147483649)");
         assertFound(3, "v = -2147483648", equal("v", -2147483648L));
+        assertThat(partitions()).containsOnly(0L, -2147483700L);
     }
 
     @Test

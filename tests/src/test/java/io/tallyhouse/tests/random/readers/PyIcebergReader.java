@@ -38,7 +38,9 @@ record PyIcebergReader(Subject subject, Listing listing, Depth depth) implements
 
     @Override
     public boolean isUndecided(Filter filter, Row row) {
-        return PyIcebergLimits.isUndecided(filter, row);
+        // A scan binds the filter to each file's own schema too.
+        return PyIcebergLimits.isUndecided(
+                filter, row, column -> (depth == Depth.SCAN ? subject.firstField(column) : column.field()).required());
     }
 
     @Override

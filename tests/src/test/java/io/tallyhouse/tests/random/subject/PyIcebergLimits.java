@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -112,8 +113,8 @@ public final class PyIcebergLimits {
         return Optional.of("it narrows a constant to the type of an older file")
                 .filter(_ -> filter.checks()
                         .anyMatch(check -> !check.constants().stream()
-                                .allMatch(constant ->
-                                        isValueOf(subject.firstType(check.column()), check.column(), constant))));
+                                .allMatch(constant -> isValueOf(
+                                        subject.firstField(check.column()).type(), check.column(), constant))));
     }
 
     /** It reads and writes a null list or map of structs as an empty one. */
@@ -121,9 +122,13 @@ public final class PyIcebergLimits {
         return (Row) emptied(schema, row);
     }
 
-    /** Whether the row's fate hangs on a check that PyIceberg's evaluators answer in different ways. */
-    public static boolean isUndecided(Filter filter, Row row) {
-        return keeps(filter, row, false, true) != keeps(filter, row, false, false);
+    /**
+     * Whether the row's fate hangs on a check that PyIceberg's evaluators answer in different ways.
+     *
+     * @param isRequired by the schema to which it binds the filter
+     */
+    public static boolean isUndecided(Filter filter, Row row, Predicate<Column> isRequired) {
+        return keeps(filter, row, isRequired, false, true) != keeps(filter, row, isRequired, false, false);
     }
 
     private static Object emptied(Type type, Object value) {
@@ -188,11 +193,12 @@ public final class PyIcebergLimits {
                         > decimal.unscaledValue().toByteArray().length;
     }
 
-    private static boolean keeps(Filter filter, Row row, boolean negated, boolean inDoubt) {
-        Stream<Boolean> parts =
-                filter.parts().stream().map(part -> keeps(part, row, negated != filter instanceof Filter.Not, inDoubt));
+    private static boolean keeps(
+            Filter filter, Row row, Predicate<Column> isRequired, boolean negated, boolean inDoubt) {
+        Stream<Boolean> parts = filter.parts().stream()
+                .map(part -> keeps(part, row, isRequired, negated != filter instanceof Filter.Not, inDoubt));
         return switch (filter) {
-            case Filter.Check check when isInDoubt(check, check.column().of(row), negated) -> inDoubt;
+            case Filter.Check check when isInDoubt(check, row, isRequired, negated) -> inDoubt;
             case Filter.Check _, Filter.All _ ->
                 Logic.EXPRESSIONS.keeps(negated ? new Filter.Not(filter) : filter, row);
             default ->
@@ -200,10 +206,11 @@ public final class PyIcebergLimits {
         };
     }
 
-    private static boolean isInDoubt(Filter.Check check, Object value, boolean negated) {
+    private static boolean isInDoubt(Filter.Check check, Row row, Predicate<Column> isRequired, boolean negated) {
         if (check.op() == Filter.Op.IS_NULL || check.op() == Filter.Op.NOT_NULL) {
-            return value == null && check.column().field().required();
+            return new Column(check.column().parent()).of(row) == null && isRequired.test(check.column());
         }
+        Object value = check.column().of(row);
         boolean isNegative = negated != check.op().name().startsWith("NOT_");
         boolean isSet = check.op() == Filter.Op.IN || check.op() == Filter.Op.NOT_IN;
         return (isNegative && (value == null || Values.isNaN(value)))

@@ -12,6 +12,7 @@ import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.random.forms.JsonForms;
 import io.tallyhouse.tests.random.model.Column;
 import io.tallyhouse.tests.random.model.Contents;
+import io.tallyhouse.tests.random.model.Field;
 import io.tallyhouse.tests.random.model.Filter;
 import io.tallyhouse.tests.random.model.Partitioning;
 import io.tallyhouse.tests.random.model.Row;
@@ -37,7 +38,7 @@ public final class Subject {
     private final List<String> account;
     private final FileContents files;
     private final SortedMap<Long, Contents> history = new TreeMap<>();
-    private final Map<Integer, Type> firstTypes = new HashMap<>();
+    private final Map<Integer, Field> firstFields = new HashMap<>();
     private Contents contents;
 
     public Subject(Tenant tenant, Table table, Type schema, PyIceberg pyIceberg, Tally tally, List<String> account) {
@@ -78,13 +79,13 @@ public final class Subject {
     public void becomes(Contents changed) {
         contents.schema()
                 .columns()
-                .forEach(column -> firstTypes.putIfAbsent(column.field().key(), column.type()));
+                .forEach(column -> firstFields.putIfAbsent(column.field().key(), column.field()));
         contents = changed;
     }
 
-    /** From before any widening. */
-    public Type firstType(Column column) {
-        return firstTypes.getOrDefault(column.field().key(), column.type());
+    /** From before it was widened or made optional. */
+    public Field firstField(Column column) {
+        return firstFields.getOrDefault(column.field().key(), column.field());
     }
 
     public void note(String format, Object... values) {
