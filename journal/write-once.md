@@ -57,11 +57,32 @@ three cases. The partner's cursor is also the acknowledgement that lets a tombst
 - **Catching up to a fixed point** misses a key that is voted on meanwhile, since it moves to the feed's end.
 - **A resend is recognised by SHA-256.** Size and CRC32C would take other bytes for the same; the contract has such a pair.
 - **A retried put takes a new write id**, or it could revive its own first attempt after others completed and deleted it.
-  In that sequence a put that ends in `ALREADY_EXISTS` may have been visible for a moment.
 
 Two things were wrong in the first version. Repair completed a write that only one node had, which after a long outage
 would create an object that no sweep expects; it now drops such a write when the other two answer. And a call's last
 attempt began with no time left, so its error said "no answer" of a node that had been saying "catching up".
+
+## A refusal of bytes that were read
+
+We knew from the start that a put could be completed by others, deleted and replaced between two of its rounds, and end in `ALREADY_EXISTS`. We took it
+for harmless. It broke the promise that no read returns a loser's bytes, and `FaultsUnderLoadTest` met it in 4 of 681 runs. From the votes alone, such a
+put cannot tell that history from a lost race.
+
+| option | verdict |
+|---|---|
+| Say `UNKNOWN` whenever the put had proposed its bytes | Right, but so would many ordinary losers of a race. |
+| Ask all three holders whether they ever voted for the write | With a node dead, no loser gets an answer. |
+| Store in each write the tombstone that it replaced | A purge erases the tombstone, and the next write then looks like the key's first. |
+| **Holders remember the highest ballot of a tombstone, as they do promises** | Chosen. It is 8 MB shared by hash, and the ceiling stands in for it after a restart. |
+
+If no holder of a quorum has seen a tombstone above the put's first proposal, the write cannot have been deleted, so it lost. Otherwise, or if the group's
+epoch has changed, the answer is `UNKNOWN`. That needs one more rule: a put first decides a tombstone that only a minority has, and then writes. Before, it
+wrote straight over it, and the only node that knew of the delete could die.
+
+The rule closes a second way to the same fault, which we found by reasoning and never saw. A put could write over a minority's tombstone and reach only that
+node, hear the old object from the other two in its next round, and be refused. Its vote, the key's latest, was left for a later check to complete.
+
+A delete has no such answer to get wrong: it succeeds or is unknown. Completing a multipart upload is a put. `RefusalTest` scripts each sequence.
 
 ## Evidence
 

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /**
  * A holder's side of Paxos. Promises stay in memory, so a put costs one sync and not two: the disk has only a ceiling
  * over all of them, which a restart takes as its promise for every key. Keys share promises by hash, so memory is
- * fixed; a promise that is too high only costs a retry.
+ * fixed; a promise that is too high only costs a retry. The ballots of tombstones are kept in the same way.
  */
 final class Acceptor {
     private static final int PROMISE_BITS = 20;
@@ -28,6 +28,7 @@ final class Acceptor {
     private final DiskThreads lookupThreads;
     private final DiskThreads indexThreads;
     private final long[] promises = new long[1 << PROMISE_BITS];
+    private final long[] deletions = new long[1 << PROMISE_BITS];
     private final Multiset<String> unsyncedKeys = ConcurrentHashMultiset.create();
     private long floor;
 
@@ -70,7 +71,7 @@ final class Acceptor {
     }
 
     CompletableFuture<Response> prepare(Prepare prepare) {
-        if (prepare.getNeedsSpace()) {
+        if (prepare.getCreating()) {
             disk.space().requireRoom();
         }
         List<String> keys = prepare.getKeysList();
@@ -85,7 +86,12 @@ final class Acceptor {
         boolean diskIsBehind = ballot > disk.index().state().getBallotCeiling()
                 || keys.stream().anyMatch(unsyncedKeys::contains)
                 || disk.writer().isFailing();
-        return diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
+        CompletableFuture<Response> votes =
+                diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
+        return prepare.getCreating()
+                ? votes.thenApply(
+                        read -> read.toBuilder().setDeletedBy(deletedBy(keys)).build())
+                : votes;
     }
 
     /** @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing */
@@ -100,6 +106,9 @@ final class Acceptor {
             admit.accept(keys);
             keys.forEach(key -> response.addGranted(ballot > floor && ballot >= promised(key)));
             promise(keys, ballot);
+            proposals.stream()
+                    .filter(proposal -> !proposal.hasWrite())
+                    .forEach(tombstone -> raise(deletions, tombstone.getKey(), ballot));
             unsyncedKeys.addAll(keys);
             synced = disk.writer().submit(accept.getSerializedSize(), batch -> {
                 for (int position = 0; position < proposals.size(); position++) {
@@ -126,9 +135,17 @@ final class Acceptor {
 
     private void promise(List<String> keys, long ballot) {
         ballots.observe(ballot);
-        for (String key : keys) {
-            int slot = RecentRows.slotOf(key, PROMISE_BITS);
-            promises[slot] = Math.max(promises[slot], ballot);
-        }
+        keys.forEach(key -> raise(promises, key, ballot));
+    }
+
+    private synchronized long deletedBy(List<String> keys) {
+        return keys.stream()
+                .mapToLong(key -> deletions[RecentRows.slotOf(key, PROMISE_BITS)])
+                .reduce(floor, Math::max);
+    }
+
+    private static void raise(long[] ballots, String key, long ballot) {
+        int slot = RecentRows.slotOf(key, PROMISE_BITS);
+        ballots[slot] = Math.max(ballots[slot], ballot);
     }
 }

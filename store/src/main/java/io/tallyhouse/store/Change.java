@@ -17,7 +17,10 @@ final class Change {
     private final @Nullable Staged own;
     private @Nullable Staged copied;
     private @Nullable Write outcome;
-    private boolean proposedOwnBytes;
+    private @Nullable FirstProposal first;
+    private boolean mayHaveBeenDeleted;
+
+    private record FirstProposal(long ballot, long epoch) {}
 
     private Change(String key, UnaryOperator<Optional<Write>> rule, boolean repair, @Nullable Staged own) {
         this.key = key;
@@ -58,17 +61,31 @@ final class Change {
         return repair;
     }
 
-    boolean needsSpace() {
+    boolean isCreate() {
         return own != null;
     }
 
     /** Whether a holder may have the caller's bytes, so that a failure leaves the outcome unknown. */
     boolean proposedOwnBytes() {
-        return proposedOwnBytes;
+        return first != null;
     }
 
-    Optional<Write> applyTo(Optional<Write> current) {
-        return rule.apply(current);
+    /** Whether the caller's bytes may have been completed by others, read and deleted before the outcome. */
+    boolean mayHaveBeenDeleted() {
+        return mayHaveBeenDeleted;
+    }
+
+    /**
+     * A write replaces only a tombstone that a quorum has voted for, so one of any quorum remembers it. That holds
+     * within an epoch, since a newcomer remembers nothing.
+     */
+    void hearOfDeletions(Holders holders, long deletedBy) {
+        mayHaveBeenDeleted |= first != null && (deletedBy > first.ballot() || holders.epoch() != first.epoch());
+    }
+
+    /** A delete that is under way is finished before anything is put in its place. */
+    Optional<Write> applyTo(Tally tally) {
+        return tally.write().isEmpty() && !tally.isDecided() ? Optional.empty() : rule.apply(tally.write());
     }
 
     /** Whether the votes show {@code next} to be so already, with nothing that this change could add. */
@@ -91,16 +108,20 @@ final class Change {
         return previous;
     }
 
-    void proposing(Proposal proposal) {
-        proposedOwnBytes |= carriesOwnBytes(proposal);
+    void proposing(Proposal proposal, long ballot, Holders holders) {
+        if (first == null && carriesOwnBytes(proposal)) {
+            first = new FirstProposal(ballot, holders.epoch());
+        }
     }
 
     void finish(Optional<Write> write) {
         outcome = write.orElse(null);
     }
 
-    void finish(Proposal accepted) {
+    /** False for a put that has only cleared its key, and so needs another round. */
+    boolean finish(Proposal accepted) {
         outcome = accepted.hasWrite() ? accepted.getWrite() : null;
+        return accepted.hasWrite() || !isCreate();
     }
 
     private boolean carriesOwnBytes(Proposal proposal) {

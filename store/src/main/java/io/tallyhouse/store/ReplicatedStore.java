@@ -52,7 +52,9 @@ final class ReplicatedStore implements ObjectStore {
         }
         Write write = change.outcome().orElseThrow();
         if (!staged.matches(write)) {
-            throw Failure.ALREADY_EXISTS.because("object " + key + " already exists with other content");
+            throw change.mayHaveBeenDeleted()
+                    ? Failure.UNKNOWN.because("object " + key + " has other content, but may have had this for a time")
+                    : Failure.ALREADY_EXISTS.because("object " + key + " already exists with other content");
         }
         return describe(key, write);
     }

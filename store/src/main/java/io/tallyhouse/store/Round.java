@@ -46,11 +46,14 @@ final class Round {
     /** Returns the changes that need another round. */
     List<Change> run(List<Change> changes) {
         Map<String, Response> promises = prepare(changes);
+        long deletedBy =
+                promises.values().stream().mapToLong(Response::getDeletedBy).reduce(0, Math::max);
         for (int position = 0; position < changes.size(); position++) {
             Tally tally = promised(promises, position);
             if (!tally.isOfQuorum()) {
                 left.add(changes.get(position));
             } else {
+                changes.get(position).hearOfDeletions(holders, deletedBy);
                 plan(changes.get(position), tally);
             }
         }
@@ -75,7 +78,7 @@ final class Round {
         Prepare.Builder prepare = Prepare.newBuilder()
                 .setBallot(ballot)
                 .addAllKeys(Lists.transform(changes, Change::key))
-                .setNeedsSpace(changes.stream().anyMatch(Change::needsSpace));
+                .setCreating(changes.stream().anyMatch(Change::isCreate));
         Replies replies =
                 peers.askAll(holders.all(), request().setPrepare(prepare).build());
         long graceNanos = changes.stream().allMatch(Change::isRepair) ? REPAIR_GRACE_NANOS : Replies.STRAGGLER_NANOS;
@@ -111,7 +114,7 @@ final class Round {
                 && heard.withoutLatestWrite().isOfQuorum();
         Tally tally = abandoned ? heard.withoutLatestWrite() : heard;
 
-        Optional<Write> next = change.applyTo(tally.write());
+        Optional<Write> next = change.applyTo(tally);
         if (!abandoned && change.isMetBy(tally, next)) {
             change.finish(next);
             return;
@@ -131,7 +134,7 @@ final class Round {
             return;
         }
         Proposal made = proposal.build();
-        change.proposing(made);
+        change.proposing(made, ballot, holders);
         accept.addProposals(made);
         proposing.add(change);
     }
@@ -149,10 +152,10 @@ final class Round {
         }
         awaitMajority(replies, proposing.size(), Replies.STRAGGLER_NANOS, this::isAccepted);
         for (int position = 0; position < proposing.size(); position++) {
-            if (isAccepted(replies.answers(), position)) {
-                proposing.get(position).finish(request.getAccept().getProposals(position));
-            } else {
-                left.add(proposing.get(position));
+            Change change = proposing.get(position);
+            if (!isAccepted(replies.answers(), position)
+                    || !change.finish(request.getAccept().getProposals(position))) {
+                left.add(change);
             }
         }
     }

@@ -25,7 +25,7 @@ public interface ObjectStore {
      * and the exception reaches the caller, so a stream can verify a checksum at its end.
      *
      * <p>Writing the same bytes to an existing key returns that object, since clients resend after a lost reply.
-     * Other bytes fail with {@code ALREADY_EXISTS}.
+     * Other bytes fail with {@code ALREADY_EXISTS}, and then no read ever returns them. After {@code UNKNOWN} one may.
      *
      * @param md5 asked once the content has ended, and kept with a new object
      */
