@@ -51,6 +51,12 @@ and the table's layout are cached, and every file has a receipt. It can answer o
 any other reply nothing has changed, and the ordinary path starts from the beginning. A refused commit is therefore
 proposed twice, which admission already charges for.
 
+It was a second implementation all the same. Each new check had to be made in the ordinary path and excluded in the shortcut, and the check
+of reused column names showed how easily the second half is forgotten. There is now one chain of futures, in which each step says whether it
+may block (`Steps`). A network thread hands such a step to a virtual thread; a caller that is free to wait runs it itself, and so keeps its
+tenant and its priority. A refused commit is parsed and proposed once. This was done for the code's sake, and we expect no gain in the usual case.
+We did not make the slow steps themselves asynchronous: a commit that must ask the store or be staged costs far more than a thread does.
+
 ## What it gave
 
 One run each on a machine that other work kept at a load of 70 to 130, at 10,000 commits/s with Zipf's law:

@@ -94,7 +94,6 @@ class ColumnNamesTest {
                 .isZero();
 
         Commit plain = commitOfAFileWith(new SchemaElement("name"));
-        assertThat(lake.catalog.commits().tryCommit(table, plain).join()).isEmpty();
         assertThatThrownBy(() -> lake.catalog.commits().commit(table, plain))
                 .hasMessageContaining("no field id for 'name'");
         lake.catalog.commits().commit(table, commitOfAFileWith(new SchemaElement("name").setField_id(4)));

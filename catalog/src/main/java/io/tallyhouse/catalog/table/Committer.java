@@ -10,6 +10,7 @@ import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
@@ -61,22 +62,8 @@ final class Committer implements Commits {
     }
 
     @Override
-    public CommitResult commit(TableRef table, Commit commit) {
-        return commit(table, commit, false);
-    }
-
-    @Override
-    public CompletableFuture<Optional<CommitResult>> tryCommit(TableRef table, Commit commit) {
-        CommitPlan plan = new CommitPlan(commit, false);
-        plan.acceptKnownUploads();
-        List<FileChanges> parts = plan.parts();
-        if (parts.size() > 1 || !plan.uncheckedFiles().isEmpty() || reusedNames.areKnownIn(table.id())) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        TableCommand.Land.Builder land =
-                TableCommand.Land.newBuilder().setHeader(plan.header(0)).setChanges(parts.getFirst());
-        return shards.send(command(target(table)).setLand(land))
-                .thenApply(reply -> reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty());
+    public CompletableFuture<CommitResult> commit(TableRef table, Commit commit, Steps steps) {
+        return commit(table, commit, false, steps);
     }
 
     @Override
@@ -95,18 +82,20 @@ final class Committer implements Commits {
     public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
         return firstAnswer(table.id(), keys)
                 .orElseGet(() -> new Restore(tables, pins, table, snapshotId, pause -> pauseWriters(table.id(), pause))
-                        .run(keys, commit -> commit(table, commit, true)));
+                        .run(keys, commit -> Steps.await(steps -> commit(table, commit, true, steps))));
     }
 
     @Override
     public Rendering recordRendering(TableId table, RenderingDraft draft) {
-        return withRechecks(checkedAtIndex -> {
+        return Steps.await(steps -> withRechecks(steps, checkedAtIndex -> {
                     RenderingDraft checked = checkedAtIndex == 0 ? draft : rechecks.checked(table, draft);
-                    return shards.execute(command(target(table))
-                            .setRecordRendering(TableCommand.Record.newBuilder()
-                                    .setDraft(checked)
-                                    .setCheckedAtIndex(checkedAtIndex)));
-                })
+                    return shards.submit(
+                            command(target(table))
+                                    .setRecordRendering(TableCommand.Record.newBuilder()
+                                            .setDraft(checked)
+                                            .setCheckedAtIndex(checkedAtIndex)),
+                            steps);
+                }))
                 .getRendering();
     }
 
@@ -124,21 +113,25 @@ final class Committer implements Commits {
                 .getHead();
     }
 
-    private CommitResult commit(TableRef table, Commit commit, boolean revived) {
-        return withRechecks(checkedAtIndex -> {
-                    TableCommand.Land land;
-                    try {
-                        land = prepare(table.id(), commit, revived, checkedAtIndex);
-                    } catch (RequestException refused) {
-                        // The files of a commit that landed may have been collected since, even with the table.
-                        CommitResult first =
-                                lookUp(table.id(), commit.getKeysList()).orElseThrow(() -> refused);
-                        return TableReply.newBuilder().setResult(first).build();
-                    }
-                    TableCommand.Builder command = command(target(table)).setLand(land);
-                    return land.getStage() == 0 ? shards.execute(command) : shards.land(command);
+    private CompletableFuture<CommitResult> commit(TableRef table, Commit commit, boolean revived, Steps steps) {
+        return withRechecks(steps, checkedAtIndex -> {
+                    CompletableFuture<TableCommand.Land> prepared =
+                            Steps.now(() -> prepare(table.id(), commit, revived, checkedAtIndex, steps));
+                    return prepared.thenCompose(
+                                    land -> shards.submit(command(target(table)).setLand(land), steps))
+                            .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
+                                    ? steps.run(true, () -> firstAnswerOr(problem, table.id(), commit))
+                                    : CompletableFuture.failedFuture(problem));
                 })
-                .getResult();
+                .thenApply(TableReply::getResult);
+    }
+
+    /** The files of a commit that landed may have been collected since, even with the table. */
+    private TableReply firstAnswerOr(Throwable problem, TableId table, Commit commit) {
+        RequestException refusal = Steps.refusal(problem);
+        return TableReply.newBuilder()
+                .setResult(lookUp(table, commit.getKeysList()).orElseThrow(() -> refusal))
+                .build();
     }
 
     private Optional<CommitResult> lookUp(TableId table, List<RequestKey> keys) {
@@ -150,26 +143,40 @@ final class Committer implements Commits {
         return reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty();
     }
 
-    private TableCommand.Land prepare(TableId table, Commit commit, boolean revived, long checkedAtIndex) {
-        CommitPlan plan =
-                new CommitPlan(checkedAtIndex == 0 ? commit : rechecks.checkRenderings(table, commit), revived);
-        if (checkedAtIndex == 0) {
-            plan.acceptKnownUploads();
-        } else {
+    /** Only a repeated check may block the calling thread. */
+    private CompletableFuture<TableCommand.Land> prepare(
+            TableId table, Commit commit, boolean revived, long checkedAtIndex, Steps steps) {
+        boolean repeated = checkedAtIndex != 0;
+        CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit, revived);
+        if (repeated) {
             rechecks.requireUnknown(table, plan.uncheckedFiles());
+        } else {
+            plan.acceptKnownUploads();
         }
-        store.completeFiles(table, plan.uncheckedFiles());
-        TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
-        if (!revived) {
-            land.getHeaderBuilder().setNamesCheckedVersion(reusedNames.check(table, commit, checkedAtIndex != 0));
-        }
-        List<FileChanges> parts = plan.parts();
-        if (parts.size() == 1) {
-            return land.setChanges(parts.getFirst()).build();
-        }
-        if (othersCommit.getAsBoolean()) {
-            parts = plan.smallParts();
-        }
+        List<FileChanges.Addition.Builder> unchecked = plan.uncheckedFiles();
+        boolean checksNames = !revived && reusedNames.mayConcern(table, commit, repeated);
+        return steps.run(checksNames || !unchecked.isEmpty(), () -> {
+                    store.completeFiles(table, unchecked);
+                    TableCommand.Land.Builder land =
+                            TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
+                    if (checksNames) {
+                        land.getHeaderBuilder().setNamesCheckedVersion(reusedNames.check(table, commit));
+                    }
+                    return land;
+                })
+                .thenCompose(land -> {
+                    List<FileChanges> parts = plan.parts();
+                    return parts.size() == 1
+                            ? CompletableFuture.completedFuture(
+                                    land.setChanges(parts.getFirst()).build())
+                            : steps.run(
+                                    true,
+                                    () -> stageAll(
+                                            table, land, othersCommit.getAsBoolean() ? plan.smallParts() : parts));
+                });
+    }
+
+    private TableCommand.Land stageAll(TableId table, TableCommand.Land.Builder land, List<FileChanges> parts) {
         long stage = random.nextLong() | 1;
         for (int index = 0; index < parts.size(); index++) {
             stage(
@@ -194,15 +201,26 @@ final class Committer implements Commits {
     }
 
     /** The first attempt claims index zero, which is true of any check and is enough for files uploaded lately. */
-    private static TableReply withRechecks(LongFunction<TableReply> attempt) {
-        long checkedAtIndex = 0;
-        for (int checks = 0; checks < MAX_CHECKS; checks++) {
-            TableReply reply = attempt.apply(checkedAtIndex);
-            checkedAtIndex = reply.getRecheckAtIndex();
-            if (checkedAtIndex == 0) {
-                return reply;
+    private static CompletableFuture<TableReply> withRechecks(
+            Steps steps, LongFunction<CompletableFuture<TableReply>> attempt) {
+        return recheckIfAsked(attempt.apply(0), MAX_CHECKS - 1, steps, attempt);
+    }
+
+    private static CompletableFuture<TableReply> recheckIfAsked(
+            CompletableFuture<TableReply> last,
+            int checksLeft,
+            Steps steps,
+            LongFunction<CompletableFuture<TableReply>> attempt) {
+        return last.thenCompose(reply -> {
+            if (reply.getRecheckAtIndex() == 0) {
+                return last;
             }
-        }
-        throw Failure.UNAVAILABLE.because("the table's files are being collected too fast to check this commit");
+            if (checksLeft == 0) {
+                throw Failure.UNAVAILABLE.because(
+                        "the table's files are being collected too fast to check this commit");
+            }
+            return recheckIfAsked(
+                    steps.begin(() -> attempt.apply(reply.getRecheckAtIndex())), checksLeft - 1, steps, attempt);
+        });
     }
 }

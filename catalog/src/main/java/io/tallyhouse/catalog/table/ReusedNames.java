@@ -20,22 +20,19 @@ import org.apache.iceberg.SchemaParser;
  * have such a name pay for this: the shard sends back a commit whose node did not know of it.
  */
 record ReusedNames(Tables tables, StoreChecks store) {
-    /** Never blocks. */
-    boolean areKnownIn(TableId table) {
-        return tables.cachedLayout(table)
-                .filter(layout -> layout.definition().getNames().getReusesNames())
-                .isPresent();
+    /** Whether the commit needs the {@link #check}. Never blocks. */
+    boolean mayConcern(TableId table, Commit commit, boolean wasSentBack) {
+        return commit.getSnapshotsCount() > 0
+                && (wasSentBack
+                        || commit.getDefinitionChange().getNext().getNames().getReusesNames()
+                        || tables.cachedLayout(table)
+                                .filter(layout -> layout.definition().getNames().getReusesNames())
+                                .isPresent());
     }
 
-    /** Returns the version of the definition that the commit's files fit, or zero if it did not look. */
-    long check(TableId table, Commit commit, boolean wasSentBack) {
+    /** Returns the version of the definition that the commit's files fit. */
+    long check(TableId table, Commit commit) {
         DefinitionChange change = commit.getDefinitionChange();
-        if (commit.getSnapshotsCount() == 0
-                || !(wasSentBack
-                        || areKnownIn(table)
-                        || change.getNext().getNames().getReusesNames())) {
-            return 0;
-        }
         TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
         Definition definition = change.getNext().hasNames() ? change.getNext() : now.definition();
         if (definition.getNames().getReusesNames()) {

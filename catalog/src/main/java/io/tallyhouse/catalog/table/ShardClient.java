@@ -13,6 +13,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.replication.Groups;
@@ -92,24 +93,29 @@ final class ShardClient {
     }
 
     TableReply execute(TableCommand.Builder command) {
-        return afterLandings(command.getTarget(), 0, () -> propose(command));
+        return seeThrough(command, propose(command));
+    }
+
+    /** As {@link #execute}, which blocks only if the shard's first reply is not its last. */
+    CompletableFuture<TableReply> submit(TableCommand.Builder command, Steps steps) {
+        return Steps.now(() -> send(command))
+                .thenCompose(reply ->
+                        steps.run(reply.getPaused() || reply.getLandingStage() != 0, () -> seeThrough(command, reply)));
     }
 
     TableReply read(TableQuery.Builder query) {
         ByteString request =
                 ShardSection.TABLES.address(query.setPolicy(policy).build().toByteString());
-        return afterLandings(
-                query.getTarget(),
-                0,
-                () -> Futures.await(send(query.getTarget(), shard -> groups.query(shard, request))));
+        Supplier<TableReply> ask = () -> Futures.await(send(query.getTarget(), shard -> groups.query(shard, request)));
+        return untilServed(query.getTarget(), 0, ask.get(), ask);
     }
 
-    /** Begins a staged commit and sees it through. */
-    TableReply land(TableCommand.Builder begin) {
-        long stage = begin.getLand().getStage();
-        TableReply reply = afterLandings(begin.getTarget(), stage, () -> propose(begin));
+    /** A staged commit that has begun is taken to its end. */
+    private TableReply seeThrough(TableCommand.Builder command, TableReply first) {
+        TableReply reply =
+                untilServed(command.getTarget(), command.getLand().getStage(), first, () -> propose(command));
         try {
-            reply = finish(begin.getTarget(), reply);
+            reply = finish(command.getTarget(), reply);
         } catch (RequestException lost) {
             throw Failure.UNKNOWN.because("the commit has begun to land, but its outcome is unknown", lost);
         }
@@ -117,32 +123,37 @@ final class ShardClient {
     }
 
     /** A table that is landing another commit makes us help with it, since its sender may have died. */
-    private TableReply afterLandings(Target target, long ownStage, Supplier<TableReply> request) {
-        for (int landings = 0; landings < MAX_LANDINGS; landings++) {
-            TableReply reply = Refusals.unlessRefused(afterPause(request));
-            if (reply.getLandingStage() == 0 || reply.getLandingStage() == ownStage) {
+    private TableReply untilServed(Target target, long ownStage, TableReply first, Supplier<TableReply> again) {
+        int pauses = 0;
+        int landings = 0;
+        for (TableReply reply = first; ; reply = again.get()) {
+            if (Refusals.unlessRefused(reply).getPaused()) {
+                waitOutPause(++pauses);
+            } else if (reply.getLandingStage() != 0 && reply.getLandingStage() != ownStage) {
+                helpLand(target, reply, ++landings);
+            } else {
                 return reply;
             }
-            try {
-                finish(target, reply);
-            } catch (RequestException theirs) {
-                throw Failure.UNAVAILABLE.because("the table is busy with a large commit", theirs);
-            }
         }
-        throw Failure.UNAVAILABLE.because("the table is busy with large commits");
     }
 
     /** Each try is a log entry, so they grow further apart. */
-    private static TableReply afterPause(Supplier<TableReply> request) {
-        TableReply reply = request.get();
-        for (int tries = 1; reply.getPaused(); tries++) {
-            if (tries > PAUSED_TRIES) {
-                throw Failure.UNAVAILABLE.because("the table is being restored");
-            }
-            LockSupport.parkNanos(PAUSED_WAIT.multipliedBy(tries).toNanos());
-            reply = request.get();
+    private static void waitOutPause(int tries) {
+        if (tries > PAUSED_TRIES) {
+            throw Failure.UNAVAILABLE.because("the table is being restored");
         }
-        return reply;
+        LockSupport.parkNanos(PAUSED_WAIT.multipliedBy(tries).toNanos());
+    }
+
+    private void helpLand(Target target, TableReply progress, int landings) {
+        if (landings > MAX_LANDINGS) {
+            throw Failure.UNAVAILABLE.because("the table is busy with large commits");
+        }
+        try {
+            finish(target, progress);
+        } catch (RequestException theirs) {
+            throw Failure.UNAVAILABLE.because("the table is busy with a large commit", theirs);
+        }
     }
 
     private TableReply finish(Target target, TableReply progress) {
@@ -158,7 +169,7 @@ final class ShardClient {
     }
 
     /** The shard's reply as it is, which may be a refusal or ask for more. */
-    CompletableFuture<TableReply> send(TableCommand.Builder command) {
+    private CompletableFuture<TableReply> send(TableCommand.Builder command) {
         ByteString request =
                 ShardSection.TABLES.address(command.setPolicy(policy).build().toByteString());
         if (request.size() > Groups.MAX_COMMAND_BYTES) {

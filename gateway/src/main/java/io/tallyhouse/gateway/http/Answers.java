@@ -8,6 +8,7 @@ import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Scheduling;
+import io.tallyhouse.model.Steps;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,11 +28,11 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the handlers of admitted requests: by a handler's shortcut if it has one, or else on a thread. */
+/** Runs the handlers of admitted requests: on the network thread if they are small and never block, or else on their own. */
 final class Answers {
     private static final Logger LOG = LoggerFactory.getLogger(Answers.class);
     /** Parsing this much holds a network thread's other connections for a fraction of a millisecond. */
-    private static final int MAX_SHORTCUT_BYTES = 16 << 10;
+    private static final int MAX_THREADLESS_BYTES = 16 << 10;
 
     private static final int MAX_LONG_THREADS = 64;
     private static final Duration DRAIN = Duration.ofSeconds(2);
@@ -91,18 +92,15 @@ final class Answers {
     }
 
     private void run(Exchange exchange, Executor network, Consumer<Response> done) {
-        if (exchange.route().handler() instanceof Handler.WithShortcut handler && mayTakeShortcut(exchange)) {
-            var _ = guarded(() -> onBehalf(exchange, () -> handler.tryShortcut(exchange.request())))
+        if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
+            Steps steps = new Steps(step -> threads.execute(() -> onBehalf(exchange, () -> {
+                step.run();
+                return exchange;
+            })));
+            var _ = Steps.now(() -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
                     .whenCompleteAsync(
-                            (response, problem) -> {
-                                if (problem != null) {
-                                    done.accept(finish(exchange, failure(exchange, problem)));
-                                } else if (response.isPresent()) {
-                                    done.accept(finish(exchange, response.get()));
-                                } else {
-                                    onThread(exchange, network, done);
-                                }
-                            },
+                            (response, problem) -> done.accept(
+                                    finish(exchange, problem == null ? response : failure(exchange, problem))),
                             network);
         } else {
             onThread(exchange, network, done);
@@ -120,8 +118,8 @@ final class Answers {
         longThreads.shutdownNow();
     }
 
-    private boolean mayTakeShortcut(Exchange exchange) {
-        return !stopping && exchange.bodyBytes() <= MAX_SHORTCUT_BYTES && exchange.isCallerConfirmed();
+    private boolean needsNoThread(Exchange exchange) {
+        return !stopping && exchange.bodyBytes() <= MAX_THREADLESS_BYTES && exchange.isCallerConfirmed();
     }
 
     private void onThread(Exchange exchange, Executor network, Consumer<Response> done) {
@@ -149,14 +147,6 @@ final class Answers {
         return exchange.client().isEmpty()
                 ? work.get()
                 : Admission.onBehalfOf(exchange.client().get().tenant().id(), work);
-    }
-
-    private static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> work) {
-        try {
-            return work.get();
-        } catch (RuntimeException | Error problem) {
-            return CompletableFuture.failedFuture(problem);
-        }
     }
 
     private static Response failure(Exchange exchange, Throwable problem) {

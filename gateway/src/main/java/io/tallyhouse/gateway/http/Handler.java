@@ -1,6 +1,6 @@
 package io.tallyhouse.gateway.http;
 
-import java.util.Optional;
+import io.tallyhouse.model.Steps;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers one route. It runs on a thread of its own, may block, and refuses by throwing a {@code Failure}. */
@@ -8,11 +8,13 @@ public interface Handler {
     Response handle(Request request);
 
     /** A handler whose usual requests are too frequent to be given a thread each. */
-    interface WithShortcut extends Handler {
-        /**
-         * Runs on a network thread, for small requests, and must not block. An empty result promises that nothing was
-         * changed, and the request goes on to {@link #handle}.
-         */
-        CompletableFuture<Optional<Response>> tryShortcut(Request request);
+    interface NonBlocking extends Handler {
+        /** Runs on a network thread, for small requests, so whatever may block is one of the steps. */
+        CompletableFuture<Response> start(Request request, Steps steps);
+
+        @Override
+        default Response handle(Request request) {
+            return Steps.await(steps -> start(request, steps));
+        }
     }
 }

@@ -12,6 +12,7 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Commits;
@@ -30,10 +31,8 @@ import java.util.concurrent.CompletableFuture;
  * a cache: a commit that lands reads nothing from the catalog first.
  */
 public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receipts)
-        implements RouteSet, Handler.WithShortcut {
+        implements RouteSet, Handler.NonBlocking {
     private static final int MAX_LAYOUT_CHANGES = 8;
-    private static final CompletableFuture<Optional<CommitResult>> NOT_TRIED =
-            CompletableFuture.completedFuture(Optional.empty());
 
     private record Posted(TableRef table, Fields body, List<RequestKey> keys) {
         static Posted of(Request request) {
@@ -65,54 +64,46 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
     }
 
     @Override
-    public Response handle(Request request) {
-        Posted posted = Posted.of(request);
-        Response response;
-        try {
-            response = landed(land(posted.table(), posted.body(), posted.keys()));
-        } catch (RequestException refusal) {
-            response = Response.error(refusal);
-        }
-        return node.namingLeader(posted.table().id(), response);
-    }
-
-    /** Whatever might be refused takes the long way, which knows when a refusal is final. */
-    @Override
-    public CompletableFuture<Optional<Response>> tryShortcut(Request request) {
+    public CompletableFuture<Response> start(Request request, Steps steps) {
         Posted posted = Posted.of(request);
         TableId id = posted.table().id();
-        CompletableFuture<Optional<CommitResult>> result;
-        try {
-            result = tables().cachedLayout(id)
-                    .map(layout -> CommitJson.read(posted.body(), id, layout, posted.keys(), receipts))
-                    .map(commit -> backend.catalog().commits().tryCommit(posted.table(), commit))
-                    .orElse(NOT_TRIED);
-        } catch (RequestException doubtful) {
-            result = NOT_TRIED;
-        }
-        return result.thenApply(landed -> landed.map(found -> node.namingLeader(id, landed(found))));
+        return tables().cachedLayout(id)
+                .map(layout -> land(posted, layout, MAX_LAYOUT_CHANGES, steps))
+                .orElseGet(() -> steps.begin(() -> land(posted, tables().layout(id, 0), MAX_LAYOUT_CHANGES, steps)))
+                .exceptionallyCompose(problem -> steps.run(
+                        true,
+                        () -> firstAnswerOr(
+                                Steps.refusal(problem), backend.catalog().commits(), id, posted.keys())))
+                .handle((result, problem) -> node.namingLeader(
+                        id, problem == null ? landed(result) : Response.error(Steps.refusal(problem))));
     }
 
     /** The shard refuses files that were read with an old schema, so a stale layout costs only another attempt. */
-    private CommitResult land(TableRef table, Fields body, List<RequestKey> keys) {
-        Commits commits = backend.catalog().commits();
-        long minVersion = 0;
-        for (int attempt = 0; attempt < MAX_LAYOUT_CHANGES; attempt++) {
-            long usedVersion = Long.MAX_VALUE;
-            try {
-                TableLayout layout = tables().layout(table.id(), minVersion);
-                usedVersion = layout.definition().getVersion();
-                return commits.commit(table, CommitJson.read(body, table.id(), layout, keys, receipts));
-            } catch (RequestException refusal) {
-                boolean mayBeStale = refusal.failure() == Failure.INVALID || refusal.failure() == Failure.CONFLICT;
-                minVersion =
-                        mayBeStale ? tables().head(TableRef.byId(table.id())).getDefinitionVersion() : 0;
-                if (minVersion <= usedVersion) {
-                    return firstAnswerOr(refusal, commits, table.id(), keys);
-                }
-            }
+    private CompletableFuture<CommitResult> land(Posted posted, TableLayout layout, int attemptsLeft, Steps steps) {
+        TableId id = posted.table().id();
+        return Steps.now(() -> backend.catalog()
+                        .commits()
+                        .commit(
+                                posted.table(),
+                                CommitJson.read(posted.body(), id, layout, posted.keys(), receipts),
+                                steps))
+                .exceptionallyCompose(problem -> steps.begin(() -> {
+                    TableLayout newer = newerLayout(id, layout, Steps.refusal(problem));
+                    if (attemptsLeft == 1) {
+                        throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
+                    }
+                    return land(posted, newer, attemptsLeft - 1, steps);
+                }));
+    }
+
+    /** Throws the refusal, unless the layout has changed and so may have caused it. */
+    private TableLayout newerLayout(TableId table, TableLayout used, RequestException refusal) {
+        boolean mayBeStale = refusal.failure() == Failure.INVALID || refusal.failure() == Failure.CONFLICT;
+        long version = mayBeStale ? tables().head(TableRef.byId(table)).getDefinitionVersion() : 0;
+        if (version <= used.definition().getVersion()) {
+            throw refusal;
         }
-        throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
+        return tables().layout(table, version);
     }
 
     private Tables tables() {

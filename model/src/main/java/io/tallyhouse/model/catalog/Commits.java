@@ -1,5 +1,6 @@
 package io.tallyhouse.model.catalog;
 
+import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.List;
@@ -13,15 +14,13 @@ import java.util.concurrent.CompletableFuture;
 public interface Commits {
     /**
      * Checks that each added file is in the store with the stated size, then lands the commit. A known request key
-     * wins over every refusal.
+     * wins over every refusal. A small commit whose files are all known uploads has no step that blocks.
      */
-    CommitResult commit(TableRef table, Commit commit);
+    CompletableFuture<CommitResult> commit(TableRef table, Commit commit, Steps steps);
 
-    /**
-     * As {@link #commit} for a small commit whose files are all known uploads, without blocking. Empty means that
-     * nothing was changed, and that only {@link #commit} can land it or say why not.
-     */
-    CompletableFuture<Optional<CommitResult>> tryCommit(TableRef table, Commit commit);
+    default CommitResult commit(TableRef table, Commit commit) {
+        return Steps.await(steps -> commit(table, commit, steps));
+    }
 
     /** The first answer to a request with one of these keys. Ask before refusing a request for any other reason. */
     Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys);
