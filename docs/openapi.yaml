@@ -1088,7 +1088,7 @@ paths:
         - $ref: '#/components/parameters/pageSize'
       responses:
         '200':
-          description: In name order. The fields are those of Usage, with no count of tables
+          description: In name order. The fields are those of Usage, with no count of tables and no recent refusals
           content:
             application/json:
               schema:
@@ -2018,12 +2018,26 @@ components:
         set: {$ref: '#/components/schemas/ByLimit', description: Those that an operator has set}
     Usage:
       type: object
-      required: [limits, used, refused, slowdown]
+      required: [limits, used, refused, slowdown, recent-refusals]
       additionalProperties: false
       properties:
         limits: {$ref: '#/components/schemas/ByLimit'}
         used: {$ref: '#/components/schemas/ByLimit', description: Totals since this node started; connections and tables now}
-        refused: {type: integer}
+        refused: {type: integer, description: Requests that were told to try again later}
+        recent-refusals:
+          type: array
+          description: Newest first. Each is the latest of the requests that failed with one status and cause
+          items:
+            type: object
+            required: [request-id, at-ms, request, status, cause, count]
+            additionalProperties: false
+            properties:
+              request-id: {type: string, description: The reply's X-Request-Id or x-amz-request-id}
+              at-ms: {type: integer}
+              request: {type: string, description: Its method and path}
+              status: {type: integer}
+              cause: {type: string}
+              count: {type: integer}
         counted-since-ms: {type: integer, description: When the answering node started. Compare only totals that have the same}
         slowdown: {type: integer, description: What a maintenance backlog divides the limits on commits by}
     Cluster:

@@ -244,6 +244,17 @@ def test_rotating_ones_own_credential_shows_the_secret_and_keeps_the_session(con
     assert requests.post(f"{tenant.url}/v1/oauth/tokens", data=form, timeout=60).ok
 
 
+def test_usage_shows_a_refusal_with_its_id_and_its_cause_as_text(console: Browser, tenant: Tenant) -> None:
+    absent = f"{tenant.url}/v1/{tenant.name}/namespaces/<img src=x>"
+    refusal = requests.get(absent, headers={"Authorization": f"Bearer {tenant.token}"}, timeout=60)
+
+    console.press("Usage")
+
+    console.sees(refusal.headers["X-Request-Id"], "td")
+    console.sees("<img src=x>", "td")
+    assert console.texts("td img") == []
+
+
 def test_a_secret_stays_on_screen_even_if_the_session_ends(console: Browser) -> None:
     console.press("Credentials")
     console.press("Rotate")

@@ -1,11 +1,20 @@
 import { get, tenantPath } from "./api.js";
 import { h } from "./dom.js";
-import { bytes, count, rate } from "./format.js";
+import { bytes, count, rate, time } from "./format.js";
 import { live } from "./loading.js";
-import { card, column, figures, grid, heading, numeric } from "./widgets.js";
+import { card, code, column, figures, grid, heading, numeric } from "./widgets.js";
 
 /** The limits on what a tenant has at once. All others are on what it spends in a second. */
 const LEVELS = new Set(["tables", "connections", "open-queries", "pins-per-shard"]);
+
+const REFUSAL_COLUMNS = [
+  column("Latest", (refusal) => time(refusal["at-ms"])),
+  numeric("Times", (refusal) => count(refusal.count)),
+  numeric("Status", ({ status }) => String(status)),
+  column("Cause", ({ cause }) => cause),
+  column("Request", ({ request }) => request),
+  column("Request id", (refusal) => code(refusal["request-id"])),
+];
 
 export const unitOf = (limit) => (LEVELS.has(limit) ? "" : "/s");
 export const amount = (limit, value) =>
@@ -58,6 +67,7 @@ export function usageView(route, signal) {
         "Slowed for a backlog": usage.slowdown > 1 ? `${usage.slowdown}×` : "no",
       }),
       card("Against limits", grid(columns, rows)),
+      card("Recent refusals", grid(REFUSAL_COLUMNS, usage["recent-refusals"], "None.")),
     ];
   });
 }

@@ -81,7 +81,6 @@ final class Account {
     synchronized void check(Limit limit, long nowNanos) {
         long waitNanos = waitNanos(limit, nowNanos);
         if (waitNanos > 0) {
-            countRefusal();
             String reason = slowdownOf(limit) > 1 ? ", lowered until its expiry and collection catch up" : "";
             throw OverLimit.refusal(
                     "this tenant is over its limit '" + limit.key() + "' of " + allowed(limit) / slowdownOf(limit)
@@ -126,7 +125,6 @@ final class Account {
 
     synchronized void connect() {
         if (connectionsHere + connectionsElsewhere >= allowed(Limit.CONNECTIONS)) {
-            countRefusal();
             throw OverLimit.refusal("this tenant is at its limit 'connections' of " + allowed(Limit.CONNECTIONS), 0);
         }
         connectionsHere++;

@@ -1,10 +1,8 @@
 package io.tallyhouse.admission;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +17,14 @@ public final class Admission {
 
     private final boolean enabled;
     private final Accounts accounts;
+    private final RecentRefusals refusals;
     private final Queues queues;
     private final LongSupplier nanoTime;
 
     public Admission(Settings settings, LongSupplier nanoTime, MeterRegistry metrics) {
         this.enabled = settings.get(AdmissionSettings.ENABLED);
         this.accounts = new Accounts(settings, nanoTime);
+        this.refusals = new RecentRefusals(accounts);
         this.queues = new Queues(settings, nanoTime, metrics);
         this.nanoTime = nanoTime;
     }
@@ -40,6 +40,10 @@ public final class Admission {
 
     public Accounts accounts() {
         return accounts;
+    }
+
+    public RecentRefusals refusals() {
+        return refusals;
     }
 
     public long allowed(int tenant, Limit limit) {
@@ -59,12 +63,7 @@ public final class Admission {
             account.check(work.limit(), nanoTime.getAsLong());
             Pacer pacer = pacer(account, work);
             if (pacer != null) {
-                try {
-                    pacer.check(tenant);
-                } catch (RequestException refusal) {
-                    account.countRefusal();
-                    throw refusal;
-                }
+                pacer.check(tenant);
             }
         }
     }
@@ -84,23 +83,10 @@ public final class Admission {
         account.checkAndSpend(work.limit(), cost, nanoTime.getAsLong());
         long weight = work.weight(work == Work.STORE ? cost + requestBytes : cost);
         Pacer pacer = pacer(account, work);
-        Pass pass;
-        try {
-            pass = pacer == null
-                    ? queue(tenant, work, weight)
-                    : new PacedPass(
-                            tenant, work, pacer, pacer.enter(tenant, cost).thenApply(_ -> queue(tenant, work, weight)));
-        } catch (RequestException overloaded) {
-            account.countRefusal();
-            throw overloaded;
-        }
-        if (pass.turn().state() != CompletableFuture.State.SUCCESS) {
-            var _ = pass.turn().exceptionally(_ -> {
-                account.countRefusal();
-                return null;
-            });
-        }
-        return pass;
+        return pacer == null
+                ? queue(tenant, work, weight)
+                : new PacedPass(
+                        tenant, work, pacer, pacer.enter(tenant, cost).thenApply(_ -> queue(tenant, work, weight)));
     }
 
     /** @param fingerprint the same for a request that is sent again */

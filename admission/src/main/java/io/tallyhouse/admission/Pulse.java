@@ -45,12 +45,14 @@ public final class Pulse implements AutoCloseable {
      */
     public void trade(
             Transport transport, Supplier<Collection<String>> nodes, Supplier<Map<Integer, Duration>> backlogs) {
+        Supplier<Collection<String>> peers = () -> nodes.get().stream()
+                .filter(node -> !node.equals(transport.self()))
+                .toList();
+        admission.refusals().share(transport, peers);
         transport.onMessage(Service.USAGE, (node, report) -> timer.execute(() -> hear(node, report)));
         repeat(REPORT_MS, () -> {
             ByteString report = admission.accounts().settle(backlogs.get()).toByteString();
-            nodes.get().stream()
-                    .filter(node -> !node.equals(transport.self()))
-                    .forEach(node -> transport.send(node, Service.USAGE, report));
+            peers.get().forEach(node -> transport.send(node, Service.USAGE, report));
         });
     }
 

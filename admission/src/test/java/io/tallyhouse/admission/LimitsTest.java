@@ -101,7 +101,6 @@ class LimitsTest {
         node.advanceMs(3000);
         node.admission().accounts().settle(Map.of());
         node.admission().newSeat().take(TENANT);
-        assertThat(node.admission().accounts().usage(TENANT).refused()).isEqualTo(1);
     }
 
     @Test

@@ -93,7 +93,6 @@ class PacerTest {
 
         assertThatThrownBy(() -> list(node, 1)).hasMessageContaining("its share of listings");
         assertThat(Admission.onBehalfOf(1, node.admission()::othersCommit)).isTrue();
-        assertThat(node.admission().accounts().usage(1).refused()).isEqualTo(1);
         List.of(Work.COMMIT, Work.READ, Work.DDL, Work.RESTORE)
                 .forEach(work ->
                         assertThat(node.admission().admit(1, work, 0).turn()).isCompleted());

@@ -83,6 +83,47 @@ class AdmissionTest {
     }
 
     @Test
+    void aTenantFindsItsOwnRefusalsByTheirIdsAndNobodyElses() {
+        TestTable table = acme.table("t");
+        set("{'pins':1,'tokens':1}");
+        Reply slowed = firstRefusal(() -> acme.caller.post(table.path() + "/pins", "{}"));
+        firstRefusal(acme::signIn);
+        acme.caller.get(other.prefix + "/usage?secret=1").refused(403, "only");
+        Reply trespass = acme.caller.get(other.prefix + "/namespaces?secret=1");
+        gateway.anonymous().get(acme.prefix + "/usage").refused(401, "token");
+
+        Reply usage = acme.caller.get(acme.prefix + "/usage");
+
+        JsonNode refusals = usage.ok().get("recent-refusals");
+        assertThat(refusals.findValuesAsText("status")).containsExactly("403", "429", "429");
+        assertThat(refusals.findValuesAsText("count")).containsExactly("2", "1", "1");
+        assertThat(trespass.header("X-Request-Id"))
+                .contains(refusals.at("/0/request-id").asText());
+        assertThat(refusals.at("/0/request").asText()).isEqualTo("GET /v1/other/namespaces");
+        assertThat(refusals.at("/1/cause").asText()).contains("'tokens'");
+        assertThat(slowed.header("X-Request-Id"))
+                .contains(refusals.at("/2/request-id").asText());
+        assertThat(usage.ok().get("refused").asLong()).isEqualTo(2);
+        assertThat(usage.header("X-Request-Id")).isPresent().isNotEqualTo(slowed.header("X-Request-Id"));
+        assertThat(other.caller.get(other.prefix + "/usage").ok().get("recent-refusals"))
+                .isEmpty();
+    }
+
+    @Test
+    void manyRefusalsOfOneKindHideNoOtherAndStayBounded() {
+        acme.caller.get(other.prefix + "/usage").refused(403, "only");
+        for (int name = 0; name < 50; name++) {
+            acme.caller.get(acme.prefix + "/namespaces/n/tables/" + name + "x".repeat(200) + "/head");
+        }
+
+        JsonNode refusals = acme.caller.get(acme.prefix + "/usage").ok().get("recent-refusals");
+
+        assertThat(refusals).hasSize(20);
+        assertThat(refusals.at("/0/request").asText()).contains("/49x");
+        assertThat(refusals.at("/19/status").asInt()).isEqualTo(403);
+    }
+
+    @Test
     void eachKindOfRequestMeetsItsOwnLimit() {
         TestTable table = acme.table("t");
         set("{'reads':1,'pins':1,'ddl':1,'tokens':1}");

@@ -51,6 +51,12 @@ class QueryRoutesTest {
         submit(acme);
 
         acme.caller.post(queries, "{'sql':'SELECT 1'}").refused(429, "'open-queries' of 3");
+        assertThat(acme.caller
+                        .get(acme.prefix + "/usage")
+                        .ok()
+                        .at("/recent-refusals/0/cause")
+                        .asText())
+                .contains("'open-queries' of 3");
         submit(gateway.tenant("other"));
         assertThat(acme.caller
                         .send("DELETE", queries + "/" + first, "")

@@ -1,10 +1,12 @@
 package io.tallyhouse.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.Usage;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
@@ -46,6 +48,28 @@ class LimitsIT {
         for (TestNode node : CLUSTER.nodes()) {
             assertThat(createNamespace(node, tenant, 0).statusCode()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void anyNodeExplainsWhatEveryNodeRefusedOnBothPorts() throws IOException, InterruptedException {
+        Table table = Events.create(tenant, "events");
+        assertThatThrownBy(() -> table.storage().put(table.location() + "-not/data/file", new byte[1]));
+        String id = "";
+        for (TestNode node : CLUSTER.nodes()) {
+            URI absent = node.url().resolve("/v1/" + tenant.name() + "/namespaces/absent");
+            id = RawHttp.send("GET", absent, tenant.token(), "")
+                    .headers()
+                    .firstValue("X-Request-Id")
+                    .orElseThrow();
+        }
+
+        List<Usage.Refusal> refusals = CLUSTER.admin().usage(tenant.name()).recentRefusals();
+
+        assertThat(refusals.getFirst())
+                .extracting(Usage.Refusal::requestId, Usage.Refusal::status, Usage.Refusal::count)
+                .containsExactly(id, 404, (long) CLUSTER.nodes().size());
+        assertThat(refusals.get(1).request()).startsWith("PUT ").endsWith("-not/data/file");
+        assertThat(refusals.get(1).status()).isEqualTo(403);
     }
 
     @Test

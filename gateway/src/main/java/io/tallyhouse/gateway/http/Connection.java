@@ -39,6 +39,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Null while a refused request's body is being discarded: closing instead could keep the client from the reply. */
     private @Nullable Exchange receiving;
 
+    private @Nullable HttpRequest unanswered;
     private @Nullable Future<?> idleCheck;
     private boolean keepAlive;
     private boolean answering;
@@ -91,6 +92,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             if (discarding) {
                 return;
+            }
+            if (message instanceof HttpRequest head) {
+                unanswered = head;
+                standing.beganRequest();
             }
             if (message.decoderResult().isFailure()) {
                 keepAlive = false;
@@ -181,7 +186,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 }));
     }
 
-    private static ChannelFuture send(ChannelHandlerContext context, Response response, boolean reuse) {
+    private ChannelFuture send(ChannelHandlerContext context, Response response, boolean reuse) {
+        dispatcher.label(response, unanswered, standing.caller());
+        unanswered = null;
         HttpUtil.setKeepAlive(response.message(), reuse);
         return context.writeAndFlush(response.message());
     }

@@ -4,7 +4,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
 import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.RecentRefusals;
 import io.tallyhouse.admission.Seat;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.auth.Guard;
@@ -12,10 +14,12 @@ import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import org.jspecify.annotations.Nullable;
 
 /** Admits a request by its head, before any of its body is kept. */
 public final class Dispatcher {
     private static final long MAX_ANONYMOUS_BODY_BYTES = 8 << 10;
+    private static final AsciiString REQUEST_ID = AsciiString.cached("x-request-id");
 
     private final Routes routes;
     private final Guard guard;
@@ -94,6 +98,17 @@ public final class Dispatcher {
                         Integer.toString(refusal.failure().httpStatus()))
                 .increment();
         return Response.error(refusal);
+    }
+
+    /** Gives a reply its id, and keeps it for its tenant if it is a failure. */
+    void label(Response response, @Nullable HttpRequest head, int caller) {
+        String id = RecentRefusals.newRequestId();
+        response.message().headers().set(REQUEST_ID, id);
+        int status = response.message().status().code();
+        int tenant = caller == 0 ? response.tenant() : caller;
+        if (status >= 400 && tenant != 0 && head != null) {
+            admission.refusals().note(tenant, id, head.method().name(), head.uri(), status, response.cause());
+        }
     }
 
     Answers answers() {

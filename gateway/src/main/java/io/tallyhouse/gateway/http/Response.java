@@ -18,6 +18,8 @@ public final class Response {
     private static final int MAX_MESSAGE_CHARS = 2000;
 
     private final FullHttpResponse message;
+    private String cause = "";
+    private int tenant;
 
     private Response(int status, byte[] body) {
         message = new DefaultFullHttpResponse(
@@ -69,7 +71,19 @@ public final class Response {
                 .put("message", Ascii.truncate(message, MAX_MESSAGE_CHARS, "..."))
                 .put("type", type)
                 .put("code", status);
-        return json(body).status(status);
+        return json(body).status(status).because(message);
+    }
+
+    /** Gives a failure the cause that its tenant's list of refusals shows. */
+    public Response because(String reason) {
+        cause = reason;
+        return this;
+    }
+
+    /** For a route that learns whose request it is only from the body. */
+    public Response toTenant(int id) {
+        tenant = id;
+        return this;
     }
 
     public Response status(int status) {
@@ -80,6 +94,15 @@ public final class Response {
     public Response header(String name, String value) {
         message.headers().set(name, value);
         return this;
+    }
+
+    String cause() {
+        return cause;
+    }
+
+    /** Zero unless it was given. */
+    int tenant() {
+        return tenant;
     }
 
     FullHttpResponse message() {

@@ -23,6 +23,7 @@ final class Standing {
     private boolean known;
     private boolean turnedAway;
     private int tenant;
+    private int caller;
     private int strikes;
     private volatile boolean used;
 
@@ -42,12 +43,22 @@ final class Standing {
         seat.leave();
     }
 
+    void beganRequest() {
+        caller = 0;
+    }
+
+    /** The tenant whose token the present request has shown, or zero. */
+    int caller() {
+        return caller;
+    }
+
     void operator() {
         becomeKnown();
     }
 
     /** Refuses a tenant that has too many connections. Through a proxy, each request may be another tenant's. */
     void tenant(int id) {
+        caller = id;
         if (id != tenant) {
             turnedAway = true;
             seat.take(id);

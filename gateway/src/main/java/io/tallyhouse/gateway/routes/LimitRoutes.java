@@ -3,10 +3,12 @@ package io.tallyhouse.gateway.routes;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhouse.admission.Accounts;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.admission.Usage;
+import io.tallyhouse.admission.proto.Refusal;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.LimitFeed;
@@ -59,6 +61,16 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
         ObjectNode reply = counters(tenant);
         reply.withObjectProperty("used")
                 .put(Limit.TABLES.key(), backend.home().tenants().tableCount(tenant));
+        ArrayNode refusals = reply.putArray("recent-refusals");
+        for (Refusal refusal : backend.admission().refusals().recent(tenant.id())) {
+            refusals.addObject()
+                    .put("request-id", refusal.getRequestId())
+                    .put("at-ms", refusal.getAtMs())
+                    .put("request", refusal.getRequest())
+                    .put("status", refusal.getStatus())
+                    .put("cause", refusal.getCause())
+                    .put("count", refusal.getCount());
+        }
         return Response.json(reply.set("limits", inForce(accounts().overrides(tenant.id()))));
     }
 

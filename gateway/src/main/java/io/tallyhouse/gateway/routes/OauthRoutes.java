@@ -16,6 +16,7 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.http.UrlEncoding;
+import io.tallyhouse.model.RequestException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -38,18 +39,22 @@ public record OauthRoutes(Tenants tenants, Tokens tokens, Admission admission) i
             return error(400, "unsupported_grant_type", "send a form with grant_type=client_credentials");
         }
         return authenticate(request, form, grant.equals(EXCHANGE))
-                .map(client -> Response.json(Json.object()
-                                .put("access_token", newToken(client))
-                                .put("token_type", "bearer")
-                                .put("issued_token_type", "urn:ietf:params:oauth:token-type:access_token")
-                                .put("expires_in", tokens.lifetime().toSeconds()))
-                        .header("Cache-Control", "no-store"))
+                .map(this::newToken)
                 .orElseGet(() -> error(401, "invalid_client", "the client id, secret or token is not valid"));
     }
 
-    private String newToken(Client client) {
-        admission.signIn(client.tenant().id());
-        return tokens.issue(client);
+    private Response newToken(Client client) {
+        try {
+            admission.signIn(client.tenant().id());
+        } catch (RequestException overLimit) {
+            return Response.error(overLimit).toTenant(client.tenant().id());
+        }
+        return Response.json(Json.object()
+                        .put("access_token", tokens.issue(client))
+                        .put("token_type", "bearer")
+                        .put("issued_token_type", "urn:ietf:params:oauth:token-type:access_token")
+                        .put("expires_in", tokens.lifetime().toSeconds()))
+                .header("Cache-Control", "no-store");
     }
 
     /** A client whose token has already expired sends its secret with the exchange, in a Basic header. */

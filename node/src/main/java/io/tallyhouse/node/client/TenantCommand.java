@@ -78,7 +78,7 @@ public final class TenantCommand extends ClientCommand {
         connection.asAdmin(admin -> admin.resume(name));
     }
 
-    @Command(description = "Show what a tenant has used.")
+    @Command(description = "Show what a tenant has used, and its recent refusals with their causes.")
     void usage(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
         connection.asAdmin(admin -> print(admin.usage(name)));
     }

@@ -2,6 +2,7 @@ package io.tallyhouse.store.s3;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tallyhouse.admission.Admission;
@@ -56,16 +57,18 @@ final class Dispatcher {
     void serve(Exchange exchange, Seat seat) {
         long startNanos = System.nanoTime();
         String operationName = "UNKNOWN";
+        int tenant = 0;
         try {
             Call call = authenticate(exchange);
             call.caller().permit().confirm();
+            tenant = call.grant().table().tenant();
             takeSeat(seat, call);
             Operation operation = Operation.of(exchange.request(), call.target());
             operationName = operation.name();
             checkNames(call.target());
             admit(operation, call);
         } catch (IOException | RuntimeException problem) {
-            refuse(exchange, S3Exception.from(problem));
+            refuse(exchange, tenant, S3Exception.from(problem));
         }
         HttpResponseStatus status = exchange.status();
         meters.timer(
@@ -159,7 +162,21 @@ final class Dispatcher {
         }
     }
 
-    private static void refuse(Exchange exchange, S3Exception refusal) {
+    /** @param tenant zero for a stranger */
+    private void refuse(Exchange exchange, int tenant, S3Exception refusal) {
+        if (tenant != 0) {
+            HttpRequest request = exchange.request();
+            int status = refusal.error().status().code();
+            admission
+                    .refusals()
+                    .note(
+                            tenant,
+                            exchange.id(),
+                            request.method().name(),
+                            request.uri(),
+                            status,
+                            String.valueOf(refusal.getMessage()));
+        }
         if (exchange.status() != null) {
             exchange.abort();
             return;

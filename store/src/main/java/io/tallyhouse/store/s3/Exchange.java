@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.RecentRefusals;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. */
 final class Exchange {
+    private final String id = RecentRefusals.newRequestId();
     private final HttpRequest request;
     private final SocketChannel channel;
     private final Duration stall;
@@ -46,6 +48,10 @@ final class Exchange {
         this.body = new RequestBody(
                 inbound, patience, this::pace, HttpUtil.is100ContinueExpected(request) ? this::invite : null);
         this.reusable = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    }
+
+    String id() {
+        return id;
     }
 
     HttpRequest request() {
@@ -156,6 +162,7 @@ final class Exchange {
 
     private void settle(HttpResponseStatus replyStatus) {
         status = replyStatus;
+        replyHeaders.set("x-amz-request-id", id);
         reusable = reusable && (body.hasArrived() || !announcesBody());
         if (!reusable) {
             replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
