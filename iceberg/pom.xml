@@ -12,6 +12,10 @@
   <artifactId>tallyhouse-iceberg</artifactId>
   <description>Rendering tables as Iceberg, and importing Iceberg commits</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

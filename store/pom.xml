@@ -12,6 +12,10 @@
   <artifactId>tallyhouse-store</artifactId>
   <description>The object store and its S3 front</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

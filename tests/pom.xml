@@ -92,11 +92,10 @@
           </execution>
         </executions>
       </plugin>
-      <!-- Classes named *IT start real clusters, and each wants about six cores. Pick some with -Dit.test=NameIT. -->
+      <!-- Classes named *IT start real clusters, and each wants about five cores. Pick some with -Dit.test=NameIT. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <forkCount>0.17C</forkCount>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
@@ -104,10 +103,26 @@
         </configuration>
         <executions>
           <execution>
+            <id>side-by-side</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <excludedGroups>whole-machine</excludedGroups>
+              <forkCount>0.2C</forkCount>
+              <!-- The short classes of `sql` then come last, so that all forks end at about the same time. -->
+              <runOrder>alphabetical</runOrder>
+            </configuration>
+          </execution>
+          <execution>
+            <id>alone</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <groups>whole-machine</groups>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -14,12 +14,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 
 /**
  * Every pair of fates on two of three nodes. Each case serves every acknowledged write, or refuses and says why.
  * {@code -Dcases=REGEX} picks some by their names.
  */
+@Tag("whole-machine")
 class DiskPairsIT {
     private static final Pattern CHOSEN = Pattern.compile(System.getProperty("cases", ""));
     private static final int CASES_PER_LANE =

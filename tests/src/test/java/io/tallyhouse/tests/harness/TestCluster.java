@@ -38,6 +38,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TestCluster implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
     public static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private static final int LOG_LINES = 20;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     // Where there are cores to spare, the nodes run the optimizing compiler as they do in production: it has had bugs.
@@ -187,11 +188,20 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         if (keepLogs) {
             System.err.println("The nodes' logs are in " + directory);
             for (TestNode node : nodes) {
+                printEndOfLog(node);
                 node.wipeDisk();
             }
         } else {
             TestNode.delete(directory);
         }
+    }
+
+    /** For a run whose files do not survive. {@code scripts/test} repeats these lines at its end. */
+    private static void printEndOfLog(TestNode node) throws IOException {
+        List<String> lines =
+                node.log().stream().filter(line -> !line.startsWith("\t")).toList();
+        lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size())
+                .forEach(line -> System.err.println("[node log] " + node + " " + line));
     }
 
     @Override

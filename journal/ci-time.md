@@ -1,0 +1,38 @@
+# Making CI pass, and pass sooner
+
+## The problem
+
+CI took 39 minutes on 32 cores, and failed on a different cluster test each time.
+
+| phase | minutes | why |
+|---|---|---|
+| unit tests | 16 | One module at a time, mostly on one core. The store's took 4:37 and the simulation's 4:32. |
+| cluster tests | 17 | Five at a time. One of them, `DiskPairsIT`, ran 14 clusters of its own for 461 s. |
+| engines, Python | 2, 4 | One after the other. |
+
+So the machine was idle for half of the run, and overloaded for a quarter. Beside `DiskPairsIT`, a reboot in `GoneMachineIT` healed in 6.8 to
+15.8 s, against 3 to 7.5 s. The lanes already ran at a low priority, which does nothing for the disk or for page faults.
+
+## What we chose
+
+- **Modules build side by side,** and the four with the longest tests fork four JVMs.
+- **The Python tests run beside that.** They start nodes through the launcher, which builds when its jars are out of date. So that build
+  comes first, or two Mavens would write the same files.
+- **`DiskPairsIT` runs alone,** in a second execution. A tag selects it, since `-Dit.test` overrides `includes` and would run a class twice.
+  With it gone, the others run six at a time.
+- **Alphabetical order** puts the ten short SQL classes last. The file system's order had ended with torture's 200 s. Surefire's
+  `balanced` order needs a file of timings that each run rewrites.
+
+We did not put `DiskPairsIT` beside the unit tests, though that would save four minutes. Many of them run on real threads and timeouts.
+
+A remote run returns only the end of its output. So a failed cluster prints the end of each node's log, and `scripts/test` repeats those
+lines and the failures last.
+
+## A test that raced
+
+`ExpiryBacklogIT` killed its node with 1.47 million snapshots left, and expected some to be left after the restart. At its 200,000 a second
+that is 7 s of work, and the figure that it read was up to 1 s old. Expiry goes on from the moment the shard has a leader, while the test
+still waits for all 24 shards to settle. Nothing was wrong with the node.
+
+Its replacement crashes first at a pace that would need 400 s, and also checks that expiry goes on by itself. It then crashes at full
+speed as before, and expects the same end.
