@@ -16,6 +16,7 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
+import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,12 +32,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ExpiryBacklogIT {
     private static final int SNAPSHOTS = 2_000_000;
     private static final int SNAPSHOTS_PER_COMMIT = 1_000;
+    private static final String RATE = "maintenance.rows-per-second";
+    /** All of them would take 400 s, so however slow a restart is, it falls in the middle of the expiry. */
+    private static final int SLOW = 5_000;
+
+    private static final int FAST = 200_000;
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(1)
-            .withHeap("256m")
-            .with("maintenance.rows-per-second", 200_000)
-            .with("maintenance.step-rows", 2_000);
+    static final TestCluster CLUSTER =
+            new TestCluster(1).withHeap("256m").with(RATE, SLOW).with("maintenance.step-rows", 2_000);
 
     @Test
     void millionsOfSnapshotsExpireInASmallHeapAndGoOnAfterACrash() throws Exception {
@@ -63,15 +67,25 @@ class ExpiryBacklogIT {
         await().atMost(PATIENCE).until(() -> snapshotRows() == SNAPSHOTS);
 
         keep(tenant, 1);
-        long midway = await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows < SNAPSHOTS * 3 / 4);
-        CLUSTER.nodes().getFirst().kill();
-        CLUSTER.restartAndSettle();
+        long midway = await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows < SNAPSHOTS - 5 * SLOW);
+        crashAndRestartAt(SLOW);
 
-        assertThat(await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows > 0))
-                .as("the rows left when it resumes")
-                .isBetween(2L, midway);
+        long resumed = await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows > 0);
+        assertThat(resumed).as("the rows left when it resumes").isBetween(2L, midway);
+        await().atMost(PATIENCE).until(() -> snapshotRows() < resumed);
+
+        crashAndRestartAt(FAST);
+        await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows > 0 && rows < SNAPSHOTS * 3 / 4);
+        crashAndRestartAt(FAST);
         await().atMost(PATIENCE).until(() -> snapshotRows() == 1);
         assertThat(CLUSTER.admin().check(_ -> {}).problemCount()).isZero();
+    }
+
+    private static void crashAndRestartAt(int rowsPerSecond) throws IOException, InterruptedException {
+        TestNode node = CLUSTER.nodes().getFirst();
+        node.kill();
+        node.set(RATE, rowsPerSecond);
+        CLUSTER.restartAndSettle();
     }
 
     private static void keep(Tenant tenant, long snapshots) {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tallyhouse.node.config.ConfigFile;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One node of a {@link TestCluster}, and the faults that can strike it. */
 public final class TestNode {
@@ -66,6 +69,13 @@ public final class TestNode {
     /** Does not wait for it to serve; {@link TestCluster#restartAndSettle} does. */
     public void start(String... options) throws IOException {
         cluster.start(id(), options);
+    }
+
+    /** From its next start. */
+    public void set(String setting, Object value) throws IOException {
+        Map<String, String> lines = new HashMap<>(ConfigFile.read(beside(".properties")));
+        lines.put(setting, value.toString());
+        ConfigFile.write(beside(".properties"), lines);
     }
 
     /** Waits until it answers HTTP, whether or not it is ready. */
