@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.Stoppage.Cause;
@@ -74,12 +75,20 @@ final class Reporter {
                 .build();
     }
 
-    /** A partner's stoppage shows here too if it is of a group that this node is in. */
+    /**
+     * A partner's stoppage shows here too if it is of a group that this node is in. Whom only the partner cannot hear is
+     * the partner's trouble, and its first report after a cut still names them.
+     */
     List<Stoppage> stoppages() {
         Placement placement = coordinator.placement();
         Map<String, Stop> stops = new TreeMap<>(Map.of(self, stop));
-        rollCall.reports().forEach((partner, report) -> {
-            Stop theirs = report.getStop();
+        Map<String, Report> reports = rollCall.reports();
+        reports.forEach((partner, report) -> {
+            Stop theirs = report.getStop().toBuilder()
+                    .clearSilent()
+                    .addAllSilent(Iterables.filter(
+                            report.getStop().getSilentList(), node -> !node.equals(self) && !reports.containsKey(node)))
+                    .build();
             if (Stream.concat(theirs.getSilentList().stream(), theirs.getLostList().stream())
                     .anyMatch(other -> !other.equals(partner) && placement.sharesAGroup(self, partner, other))) {
                 stops.put(partner, theirs);
@@ -99,7 +108,7 @@ final class Reporter {
     /** Nodes start at different times, so a wait is a stoppage only once it has outlasted a request. */
     private Stop findStop() {
         long longAgoNanos = System.nanoTime() - coordinator.timeout().toNanos();
-        Predicate<String> gone = node -> rollCall.isSilent(node) && rollCall.isSilentSince(node, longAgoNanos);
+        Predicate<String> gone = node -> rollCall.isSilentFor(node, coordinator.timeout());
         Stop.Builder found = Stop.newBuilder();
         if (recovery.isCaughtUp()) {
             Stream<String> ofMajorities = coordinator.placement().holderSetsOf(self).stream()
@@ -109,7 +118,8 @@ final class Reporter {
         }
         recovery.waiting()
                 .filter(wait -> wait.sinceNanos() - longAgoNanos < 0)
-                .ifPresent(wait -> found.addAllSilent(wait.silent())
+                .ifPresent(wait -> found.addAllSilent(
+                                wait.silent().stream().filter(gone).toList())
                         .addAllLost(wait.lost())
                         .setUnproven(!index.state().getLost()));
         return found.getSilentCount() + found.getLostCount() == 0 ? Stop.getDefaultInstance() : found.build();

@@ -2,6 +2,7 @@ package io.tallyhouse.store;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.tallyhouse.model.WakingTime;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Request;
@@ -21,6 +22,8 @@ final class RollCall {
     private static final long REPEAT_NANOS = 1_000_000_000;
     /** How long an answer stands for the node that gave it. */
     private static final long MEMORY_NANOS = 2 * REPEAT_NANOS;
+    /** A longer gap between two calls of the roll is this node's own stall. */
+    private static final Duration LONGEST_GAP = PAUSE.multipliedBy(5);
     /** A pause or a cut often ends by itself, and keeping a node out leaves the other two no slack. */
     private static final int PATIENCE_WHILE_CONNECTED = 6;
 
@@ -28,20 +31,27 @@ final class RollCall {
     record Answer(Report report, DiskState own, long askedNanos, long heardNanos) {}
 
     private static final class Partner {
-        final long metNanos = System.nanoTime();
-        long askedNanos = metNanos;
+        long askedNanos = System.nanoTime();
         boolean awaited;
 
         @Nullable
         Answer answer;
 
         boolean wasCurrent;
-        long currentNanos = metNanos;
+        long currentNanos = askedNanos;
         boolean absent;
+        long heardWakingNanos;
+        long currentWakingNanos;
 
-        void heardCurrent() {
+        Partner(long wakingNanos) {
+            heardWakingNanos = wakingNanos;
+            currentWakingNanos = wakingNanos;
+        }
+
+        void heardCurrent(long wakingNanos) {
             wasCurrent = true;
             currentNanos = System.nanoTime();
+            currentWakingNanos = wakingNanos;
             absent = false;
         }
     }
@@ -50,6 +60,8 @@ final class RollCall {
     private final Coordinator coordinator;
     private final long absenceNanos;
     private final Map<String, Partner> partners = new HashMap<>();
+    /** Answers grow old by the clock, but a partner is silent only for as long as this node was asking. */
+    private final WakingTime waking = new WakingTime(LONGEST_GAP, System.nanoTime());
 
     RollCall(Index index, Coordinator coordinator, Duration absence) {
         this.index = index;
@@ -87,7 +99,7 @@ final class RollCall {
     synchronized void calledBy(String node, Standing standing) {
         Partner partner = partners.get(node);
         if (partner != null && standing == Standing.CURRENT) {
-            partner.heardCurrent();
+            partner.heardCurrent(waking.at(System.nanoTime()));
         }
     }
 
@@ -119,22 +131,20 @@ final class RollCall {
     }
 
     /** Whether the node has had time to answer, and has not. */
-    synchronized boolean isSilent(String node) {
-        return isSilentSince(node, System.nanoTime() - MEMORY_NANOS);
+    boolean isSilent(String node) {
+        return isSilentFor(node, Duration.ZERO);
+    }
+
+    /** The same, with at least this much time. */
+    synchronized boolean isSilentFor(String node, Duration least) {
+        Partner partner = partners.get(node);
+        return partner != null
+                && waking.at(System.nanoTime()) - partner.heardWakingNanos >= Math.max(MEMORY_NANOS, least.toNanos());
     }
 
     synchronized boolean hasAnsweredSince(String node, long nanos) {
         Partner partner = partners.get(node);
         return partner != null && partner.answer != null && partner.answer.heardNanos() - nanos > 0;
-    }
-
-    synchronized boolean isSilentSince(String node, long nanos) {
-        Partner partner = partners.get(node);
-        if (partner == null) {
-            return false;
-        }
-        Answer answer = partner.answer;
-        return (answer == null ? partner.metNanos : answer.heardNanos()) - nanos < 0;
     }
 
     private synchronized List<String> takeDue(DiskState state) {
@@ -145,11 +155,12 @@ final class RollCall {
                         coordinator.placement().nodes(),
                         Set.of(coordinator.peers().self()));
         partners.keySet().retainAll(nodes);
+        long wakingNanos = waking.tick(System.nanoTime());
         List<String> due = new ArrayList<>();
         for (String node : nodes) {
-            Partner partner = partners.computeIfAbsent(node, _ -> new Partner());
+            Partner partner = partners.computeIfAbsent(node, _ -> new Partner(wakingNanos));
             long patience = coordinator.peers().isConnected(node) ? PATIENCE_WHILE_CONNECTED : 1;
-            partner.absent |= System.nanoTime() - partner.currentNanos > patience * absenceNanos;
+            partner.absent |= wakingNanos - partner.currentWakingNanos > patience * absenceNanos;
             if (!partner.awaited || System.nanoTime() - partner.askedNanos > REPEAT_NANOS) {
                 partner.awaited = true;
                 partner.askedNanos = System.nanoTime();
@@ -165,9 +176,10 @@ final class RollCall {
             return;
         }
         partner.answer = answer;
+        partner.heardWakingNanos = waking.at(answer.heardNanos());
         Standing standing = answer.report().getStanding();
         if (standing == Standing.CURRENT) {
-            partner.heardCurrent();
+            partner.heardCurrent(partner.heardWakingNanos);
         } else if (answer.askedNanos() - partner.currentNanos > 0) {
             partner.absent |= standing == Standing.LOST;
         }

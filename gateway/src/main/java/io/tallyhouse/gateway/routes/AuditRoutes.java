@@ -29,7 +29,7 @@ public record AuditRoutes(Function<String, ?> audit, Supplier<List<String>> stop
     private Response page(String token) {
         List<String> reasons = token.isEmpty() ? stopped.get() : List.of();
         if (!reasons.isEmpty()) {
-            throw Failure.CONFLICT.because(String.join("\n", reasons));
+            throw Failure.UNAVAILABLE.because(String.join("\n", reasons));
         }
         return Response.json(Json.tree(audit.apply(token)));
     }

@@ -1,8 +1,11 @@
 package io.tallyhouse.node.client;
 
+import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.CheckTotals;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.Failure;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -18,7 +21,13 @@ public final class CheckCommand extends ClientCommand {
     @Override
     public Integer call() throws IOException {
         try (Tallyhouse house = connection.open()) {
-            CheckTotals totals = house.admin(connection.cluster.adminToken()).check(this::print);
+            Admin admin = house.admin(connection.cluster.adminToken());
+            // The check itself would wait for minutes, without telling the operator what for.
+            List<String> stopped = admin.cluster().stopped();
+            if (!stopped.isEmpty()) {
+                throw Failure.UNAVAILABLE.because(String.join("\n", stopped));
+            }
+            CheckTotals totals = admin.check(this::print);
             print(totals);
             return totals.problemCount() == 0 ? 0 : ExitCodes.FAILED;
         }

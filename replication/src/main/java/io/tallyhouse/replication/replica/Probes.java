@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks other nodes how their replicas of a group stand. */
 public final class Probes {
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private Probes() {}
 

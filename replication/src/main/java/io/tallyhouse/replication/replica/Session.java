@@ -31,9 +31,10 @@ import org.slf4j.LoggerFactory;
  * copy, or to recover. New rows or a new incarnation end the session. Use it on the group's loop.
  */
 final class Session {
+    static final Duration RUNNING_ROUND = Duration.ofMillis(500);
+
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     private static final Duration WAITING_ROUND = Duration.ofMillis(100);
-    private static final Duration RUNNING_ROUND = Duration.ofMillis(500);
 
     private final Replica replica;
     private final GroupContext context;

@@ -1,6 +1,7 @@
 package io.tallyhouse.replication.replica;
 
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.WakingTime;
 import io.tallyhouse.replication.raft.GroupContext;
 import java.time.Duration;
 import java.util.Optional;
@@ -9,14 +10,18 @@ import org.jspecify.annotations.Nullable;
 /** Reports a stoppage once it has outlasted an ordinary start. Use it on the group's loop, except where said. */
 final class Standstill {
     private static final Duration GRACE = Duration.ofSeconds(3);
+    /** A round in which nobody answers takes this long. More is this node's own stall. */
+    private static final Duration LONGEST_ROUND = Probes.TIMEOUT.plus(Session.RUNNING_ROUND);
 
     private final GroupContext context;
+    private final WakingTime waking;
     private @Nullable Stoppage found;
     private long sinceNanos;
     private volatile @Nullable Stoppage reported;
 
     Standstill(GroupContext context) {
         this.context = context;
+        this.waking = new WakingTime(LONGEST_ROUND, context.platform().nanoTime());
     }
 
     /** From any thread. */
@@ -25,7 +30,7 @@ final class Standstill {
     }
 
     void found(Stoppage stoppage) {
-        long nowNanos = context.platform().nanoTime();
+        long nowNanos = waking.tick(context.platform().nanoTime());
         if (found == null) {
             sinceNanos = nowNanos;
         }
