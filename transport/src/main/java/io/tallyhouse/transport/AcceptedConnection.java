@@ -16,17 +16,35 @@ final class AcceptedConnection extends Connection {
     private final IoThreads threads;
     private final Handshake handshake;
     private final Handlers handlers;
-    private final Consumer<String> onPeerSeen;
+    private final Consumer<AcceptedConnection> onAuthenticated;
     private String peer = "";
     private Service service = Service.CLUSTER;
 
     AcceptedConnection(
-            EventLoop thread, IoThreads threads, Handshake handshake, Handlers handlers, Consumer<String> onPeerSeen) {
+            EventLoop thread,
+            IoThreads threads,
+            Handshake handshake,
+            Handlers handlers,
+            Consumer<AcceptedConnection> onAuthenticated) {
         super(thread);
         this.threads = threads;
         this.handshake = handshake;
         this.handlers = handlers;
-        this.onPeerSeen = onPeerSeen;
+        this.onAuthenticated = onAuthenticated;
+    }
+
+    String peer() {
+        return peer;
+    }
+
+    @Override
+    Service service() {
+        return service;
+    }
+
+    @Override
+    long peerRun() {
+        return handshake.peerRun();
     }
 
     @Override
@@ -46,7 +64,7 @@ final class AcceptedConnection extends Connection {
             throw refusal;
         }
         enqueue(new Frame(Frame.Kind.HANDSHAKE, 0, handshake.welcome()));
-        onPeerSeen.accept(peer);
+        onAuthenticated.accept(this);
         return true;
     }
 

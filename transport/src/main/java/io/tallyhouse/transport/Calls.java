@@ -13,9 +13,9 @@ import java.util.concurrent.TimeUnit;
 
 /** How a call fails without a reply. */
 final class Calls {
-    // On a wheel, setting and cancelling a timeout wakes no thread.
+    // On a wheel, setting and cancelling a timeout wakes no thread. Each of its ticks does, also on an idle node.
     private static final Timer TIMEOUTS =
-            new HashedWheelTimer(new DefaultThreadFactory("transport-timeouts", true), 10, TimeUnit.MILLISECONDS);
+            new HashedWheelTimer(new DefaultThreadFactory("transport-timeouts", true), 50, TimeUnit.MILLISECONDS);
 
     private Calls() {}
 

@@ -1,15 +1,13 @@
 package io.tallyhouse.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.Optional;
@@ -19,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What both ends of a connection do: parse frames, drain the outbox, and notice a peer that has gone silent. */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final long HEARTBEAT_MS = 1_000;
-    // A machine that loses power closes nothing, and TCP backs off for minutes across a partition.
-    private static final long SILENCE_LIMIT_MS = 5_000;
+    private static final long SECOND_NANOS = SECONDS.toNanos(1);
 
+    private final Silence silence = new Silence();
     private final FrameParser parser = new FrameParser();
     private final Outbox outbox = new Outbox();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -37,6 +34,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     abstract boolean continueHandshake(Channel channel, Frame frame) throws IOException;
 
     abstract void receive(Frame frame) throws IOException;
+
+    abstract Service service();
+
+    /** Tells the peer's process from any other that has its id. Known once the peer is authenticated. */
+    abstract long peerRun();
 
     /** The thread to move to once the peer is authenticated, if this one will not do. */
     Optional<EventLoop> reservedThread() {
@@ -61,6 +63,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return authenticatedChannel != null;
     }
 
+    /** Any thread. */
+    final void close() {
+        Channel channel = authenticatedChannel;
+        if (channel != null) {
+            var _ = channel.close();
+        }
+    }
+
     static void writeNow(Channel channel, Frame frame) {
         var _ = channel.writeAndFlush(frame.writeTo(channel.alloc().ioBuffer(frame.wireBytes())));
     }
@@ -83,16 +93,24 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         if (thread.inEventLoop()) {
-            outbox.drainTo(channel, this::beforeWriting);
+            outbox.drainTo(channel, this::willWrite);
         } else {
             // This drain was queued before the move, and two threads must not share the outbox.
             scheduleDrain();
         }
     }
 
+    private boolean willWrite(Frame frame) {
+        boolean wanted = beforeWriting(frame);
+        if (wanted) {
+            silence.wrote(frame.kind() == Frame.Kind.HEARTBEAT);
+        }
+        return wanted;
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        var _ = thread.schedule(() -> expectAuthenticated(context), SILENCE_LIMIT_MS, MILLISECONDS);
+        var _ = thread.schedule(() -> expectAuthenticated(context), Silence.LIMIT_SECONDS, SECONDS);
     }
 
     private void expectAuthenticated(ChannelHandlerContext context) {
@@ -103,6 +121,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
+        // A part of a large frame must be answered too.
+        silence.read(bytes.readableBytes() <= Frame.HEADER_BYTES);
         while (context.channel().isOpen()) {
             Frame frame =
                     parser.next(bytes, isAuthenticated() ? Transport.MAX_MESSAGE_BYTES : Handshake.MAX_MESSAGE_BYTES);
@@ -111,6 +131,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             }
             if (isAuthenticated()) {
                 if (frame.kind() != Frame.Kind.HEARTBEAT) {
+                    silence.read(false);
                     receive(frame);
                 }
             } else if (continueHandshake(context.channel(), frame)) {
@@ -129,26 +150,33 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void open(Channel channel) {
-        channel.pipeline().addFirst(new IdleStateHandler(SILENCE_LIMIT_MS, HEARTBEAT_MS, 0, MILLISECONDS));
         authenticatedChannel = channel;
         scheduleDrain();
+        checkSilenceNextSecond(channel);
+    }
+
+    /** On the whole second, so that a thread wakes once for all its connections. */
+    private void checkSilenceNextSecond(Channel channel) {
+        long delayNanos = SECOND_NANOS - Math.floorMod(System.nanoTime(), SECOND_NANOS);
+        var _ = thread.schedule(() -> checkSilence(channel), delayNanos, NANOSECONDS);
+    }
+
+    private void checkSilence(Channel channel) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        switch (silence.secondPassed(service() == Service.WATCHED)) {
+            case NOTHING -> {}
+            case HEARTBEAT -> enqueue(Frame.HEARTBEAT);
+            case GIVE_UP -> channel.pipeline().fireExceptionCaught(new SocketTimeoutException("it has gone silent"));
+        }
+        checkSilenceNextSecond(channel);
     }
 
     @Override
     public final void channelWritabilityChanged(ChannelHandlerContext context) {
         if (context.channel().isWritable()) {
             scheduleDrain();
-        }
-    }
-
-    @Override
-    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle) {
-            if (idle.state() == IdleState.READER_IDLE) {
-                exceptionCaught(context, new SocketTimeoutException("silent for " + SILENCE_LIMIT_MS + " ms"));
-            } else {
-                enqueue(Frame.HEARTBEAT);
-            }
         }
     }
 

@@ -27,6 +27,7 @@ final class DialledConnection extends Connection {
     private final Handshake handshake;
     private final String peer;
     private final Service service;
+    private final Handlers handlers;
     private final Consumer<DialledConnection> onAuthenticated;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
@@ -39,11 +40,13 @@ final class DialledConnection extends Connection {
             Handshake handshake,
             String peer,
             Service service,
+            Handlers handlers,
             Consumer<DialledConnection> onAuthenticated) {
         super(thread);
         this.handshake = handshake;
         this.peer = peer;
         this.service = service;
+        this.handlers = handlers;
         this.onAuthenticated = onAuthenticated;
     }
 
@@ -66,6 +69,16 @@ final class DialledConnection extends Connection {
             call.reply.completeExceptionally(call.written ? Calls.cutOff(peer) : Calls.unreachable(peer));
         }
         return endReason;
+    }
+
+    @Override
+    Service service() {
+        return service;
+    }
+
+    @Override
+    long peerRun() {
+        return handshake.peerRun();
     }
 
     @Override
@@ -97,6 +110,10 @@ final class DialledConnection extends Connection {
 
     @Override
     void receive(Frame frame) throws IOException {
+        if (frame.kind() == Frame.Kind.MESSAGE) {
+            handlers.deliver(peer, service, frame.payload());
+            return;
+        }
         Call call = calls.get(frame.callId());
         if (call == null) {
             return; // It has timed out.

@@ -26,32 +26,44 @@ final class Handshake {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final String self;
+    private final long run;
     private final HashFunction hmac;
     private ByteString challenge = ByteString.EMPTY;
     private ByteString greeting = ByteString.EMPTY;
 
-    Handshake(String self, ClusterSecret secret) {
+    private long peerRun;
+
+    Handshake(String self, long run, ClusterSecret secret) {
+        this.run = run;
         this.self = self;
         this.hmac = Hashing.hmacSha256(secret.keyFor("node handshake"));
+    }
+
+    long peerRun() {
+        return peerRun;
     }
 
     ByteString challenge() {
         challenge = Challenge.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
                 .setNonce(nonce())
+                .setRun(run)
                 .build()
                 .toByteString();
         return challenge;
     }
 
     ByteString greet(ByteString received, String peer, Service service) throws IOException {
-        checkVersion(Challenge.parseFrom(received).getProtocolVersion());
+        Challenge parsed = Challenge.parseFrom(received);
+        checkVersion(parsed.getProtocolVersion());
+        peerRun = parsed.getRun();
         challenge = received;
         greeting = Greeting.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
                 .setFromNode(self)
                 .setToNode(peer)
                 .setService(service.wireId())
+                .setRun(run)
                 .setNonce(nonce())
                 .build()
                 .toByteString();
@@ -71,6 +83,7 @@ final class Handshake {
         if (!parsed.getToNode().equals(self)) {
             throw new ProtocolException("this address belongs to %s, not %s".formatted(self, parsed.getToNode()));
         }
+        peerRun = parsed.getRun();
         return parsed;
     }
 

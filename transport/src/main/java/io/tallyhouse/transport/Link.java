@@ -27,6 +27,8 @@ final class Link {
     private final HostAndPort address;
     private final Service service;
     private final Supplier<Handshake> handshakes;
+    private final Handlers handlers;
+    private final Runnable onEnd;
     private final Tls tls;
     private final EventLoop thread;
     private final Bootstrap bootstrap;
@@ -41,8 +43,12 @@ final class Link {
             HostAndPort address,
             Service service,
             Supplier<Handshake> handshakes,
+            Handlers handlers,
+            Runnable onEnd,
             Tls tls,
             IoThreads threads) {
+        this.handlers = handlers;
+        this.onEnd = onEnd;
         this.tls = tls;
         this.peer = peer;
         this.address = address;
@@ -57,10 +63,14 @@ final class Link {
         dialler.start();
     }
 
-    void send(ByteString message) {
-        DialledConnection connection = usable;
-        if (connection != null) {
-            connection.enqueue(new Frame(Frame.Kind.MESSAGE, 0, message));
+    /** Sends on {@code preferred}, a connection that was accepted, if that leads to the same process as this link. */
+    void send(ByteString message, @Nullable Connection preferred) {
+        Connection own = usable;
+        if (own != null) {
+            Connection chosen = preferred != null && own.isAuthenticated() && preferred.peerRun() == own.peerRun()
+                    ? preferred
+                    : own;
+            chosen.enqueue(new Frame(Frame.Kind.MESSAGE, 0, message));
         }
     }
 
@@ -83,6 +93,14 @@ final class Link {
         }
     }
 
+    /** Ends the present connection, and dials again. */
+    void reset() {
+        Connection connection = usable;
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
     void close() {
         dialler.interrupt();
         // The I/O thread must outlive the dialler, unless a name server holds that up.
@@ -90,7 +108,7 @@ final class Link {
     }
 
     private DialledConnection newConnection() {
-        return new DialledConnection(thread, handshakes.get(), peer, service, connection -> {
+        return new DialledConnection(thread, handshakes.get(), peer, service, handlers, connection -> {
             usable = connection;
             connected = true;
             logChange("connected");
@@ -123,6 +141,9 @@ final class Link {
             usable = null;
             connected = false;
             endReason.complete(connection.end());
+            if (connection.isAuthenticated()) {
+                onEnd.run();
+            }
         });
         try {
             if (dial.await().isSuccess()) {
@@ -148,7 +169,7 @@ final class Link {
 
     // One service speaks for all, as they share their fate.
     private void logChange(String state) {
-        if (service == Service.CLUSTER && !state.equals(lastLogged)) {
+        if (service == Service.WATCHED && !state.equals(lastLogged)) {
             lastLogged = state;
             LOG.info("Node {} at {} is {}", peer, address, state);
         }

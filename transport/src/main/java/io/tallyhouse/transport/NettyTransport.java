@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.tallyhouse.model.ClusterSecret;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -29,12 +30,19 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     private final String self;
+    private final long run = new SecureRandom().nextLong();
     private final ClusterSecret secret;
     private final Tls tls;
     private final IoThreads threads = new IoThreads();
     private final Executor selfThread = threads.next();
     private final Handlers handlers = new Handlers();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    /**
+     * By node. Raft's messages between two nodes use one connection both ways, the one that the lesser id dialled, so
+     * that TCP's acknowledgements ride on them and need no packets of their own.
+     */
+    private final Map<String, Connection> twoWay = new ConcurrentHashMap<>();
+
     private final Channel listener;
 
     /** Without TLS. */
@@ -112,7 +120,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Calls.checkSize(message);
         Link link = linksTo(node).get(service);
         if (link != null) {
-            link.send(message);
+            link.send(message, service == Service.RAFT ? twoWay.get(node) : null);
         } else if (node.equals(self)) {
             runHere(() -> handlers.deliver(self, service, message));
         }
@@ -164,9 +172,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private Peer dial(String node, HostAndPort address) {
         Map<Service, Link> links = new EnumMap<>(Service.class);
         for (Service service : Service.values()) {
-            links.put(service, new Link(node, address, service, () -> new Handshake(self, secret), tls, threads));
+            Runnable onEnd = service == Service.WATCHED ? () -> resetLinks(node, address) : () -> {};
+            links.put(service, new Link(node, address, service, this::handshake, handlers, onEnd, tls, threads));
         }
         return new Peer(address, links);
+    }
+
+    private void resetLinks(String node, HostAndPort address) {
+        Peer peer = peers.get(node);
+        if (peer != null && peer.address().equals(address)) {
+            peer.links().values().forEach(Link::reset);
+        }
     }
 
     private void accept(Channel channel) {
@@ -175,9 +191,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .addLast(new AcceptedConnection(
                         channel.eventLoop(),
                         threads,
-                        new Handshake(self, secret),
+                        handshake(),
                         handlers,
-                        node -> linksTo(node).values().forEach(Link::peerSeen)));
+                        connection -> authenticated(connection, channel)));
+    }
+
+    private void authenticated(AcceptedConnection connection, Channel channel) {
+        String node = connection.peer();
+        linksTo(node).values().forEach(Link::peerSeen);
+        if (connection.service() == Service.RAFT && node.compareTo(self) < 0) {
+            twoWay.put(node, connection);
+            var _ = channel.closeFuture().addListener(_ -> twoWay.remove(node, connection));
+        }
+    }
+
+    private Handshake handshake() {
+        return new Handshake(self, run, secret);
     }
 
     // Never on the caller's stack, so that a handler cannot re-enter a caller that holds a lock.

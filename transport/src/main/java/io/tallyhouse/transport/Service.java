@@ -23,6 +23,9 @@ public enum Service {
     /** Readings of wall clocks. */
     CLOCK(20);
 
+    /** The one connection to each peer that always has heartbeats. When it ends, so do the others. */
+    static final Service WATCHED = CLUSTER;
+
     private final int wireId;
 
     Service(int wireId) {

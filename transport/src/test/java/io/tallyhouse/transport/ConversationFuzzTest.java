@@ -40,7 +40,12 @@ class ConversationFuzzTest {
                 handlers.onMessage(service, (from, _) -> heard.add(from + " " + service));
             }
             dialled = new DialledConnection(
-                    dialler.eventLoop(), new Handshake("a", diallersSecret), "b", Service.QUERY, _ -> {});
+                    dialler.eventLoop(),
+                    new Handshake("a", 1, diallersSecret),
+                    "b",
+                    Service.QUERY,
+                    new Handlers(),
+                    _ -> {});
             dialler.pipeline().addLast(dialled);
             acceptor.register();
             acceptor.pipeline().addLast(accepted(acceptor, handlers)).fireChannelActive();
@@ -117,7 +122,7 @@ class ConversationFuzzTest {
     }
 
     private static AcceptedConnection accepted(Channel channel, Handlers handlers) {
-        return new AcceptedConnection(channel.eventLoop(), THREADS, new Handshake("b", SECRET), handlers, _ -> {});
+        return new AcceptedConnection(channel.eventLoop(), THREADS, new Handshake("b", 1, SECRET), handlers, _ -> {});
     }
 
     private static byte[] damaged(byte[] sent, Random random) {

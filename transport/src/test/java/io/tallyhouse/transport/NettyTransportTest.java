@@ -81,6 +81,26 @@ class NettyTransportTest extends TransportContract {
         assertUnavailable(a.call("c", Service.QUERY, PING, PATIENCE));
     }
 
+    /** The second process dials "b" last, so its connection is the newest that claims to come from "a". */
+    @Test
+    void raftMessagesNeverReachAnotherProcessWithTheSameId() throws IOException {
+        AtomicInteger real = new AtomicInteger();
+        AtomicInteger stray = new AtomicInteger();
+        a.onMessage(Service.RAFT, (_, _) -> real.incrementAndGet());
+        await().until(() -> a.isConnected("b") && b.isConnected("a"));
+        b.send("a", Service.RAFT, PING);
+        await().until(() -> real.get() == 1);
+
+        try (NettyTransport clone = new NettyTransport("a", loopback(0), SECRET)) {
+            clone.onMessage(Service.RAFT, (_, _) -> stray.incrementAndGet());
+            clone.setPeers(addresses);
+            await().until(() -> clone.isConnected("b"));
+            b.send("a", Service.RAFT, PING);
+            await().until(() -> real.get() + stray.get() == 2);
+        }
+        assertThat(stray).hasValue(0);
+    }
+
     @Test
     void anUnresolvableAddressIsUnavailable() {
         running.get("a").setPeers(Map.of("c", "[::zz]:1"));
