@@ -1,6 +1,7 @@
 package io.tallyhouse.model;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
 
 /** One named, typed option. The module that reads a setting declares it; the node refuses keys that none declares. */
@@ -19,6 +20,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
 
     public static Setting<Duration> millis(String key, long defaultValue, String description) {
         return new Setting<>(key, Long.toString(defaultValue), description, text -> Duration.ofMillis(positive(text)));
+    }
+
+    public static Setting<Duration> micros(String key, long defaultValue, String description) {
+        return new Setting<>(
+                key, Long.toString(defaultValue), description, text -> Duration.of(positive(text), ChronoUnit.MICROS));
     }
 
     public static Setting<Boolean> flag(String key, boolean defaultValue, String description) {

@@ -24,6 +24,14 @@ public final class ReplicationSettings {
             "replication.reserved-bytes", 256L << 20, "Free space below which the replicas' disk counts as full");
     public static final Setting<Duration> LEADER_TIMEOUT =
             Setting.millis("replication.leader-timeout-ms", 1000, "Silence after which a connected leader is replaced");
+    public static final Setting<Duration> ROUND_GAP = Setting.micros(
+            "replication.round-gap-us",
+            500,
+            "Longest wait of a command for others to share its packets, on a busy node");
+    public static final Setting<Duration> SPARE_GAP = Setting.micros(
+            "replication.spare-gap-us",
+            3000,
+            "Time between a busy leader's packets to a follower that no majority needs");
 
     public static final List<Setting<?>> ALL = List.of(
             THREADS,
@@ -33,7 +41,9 @@ public final class ReplicationSettings {
             LOG_HELD_BYTES,
             COPY_BYTES_PER_SECOND,
             RESERVED_BYTES,
-            LEADER_TIMEOUT);
+            LEADER_TIMEOUT,
+            ROUND_GAP,
+            SPARE_GAP);
 
     private ReplicationSettings() {}
 }

@@ -209,6 +209,21 @@ class FailoverTest {
     }
 
     @Test
+    void aCommandDoesNotWaitForTheEntryBeforeIt() {
+        TestNode leader = cluster.node("a");
+        cluster.propose("a", "past the founding");
+        cluster.propose("a", "and the entries that follow it");
+        List.of("b", "c")
+                .forEach(follower -> cluster.node(follower).platform.syncs.shut());
+
+        for (int command = 0; command < 2; command++) {
+            long before = leader.entriesMade();
+            var _ = leader.groups().propose(TestCluster.GROUP, COMMAND);
+            TestCluster.eventually().until(() -> leader.entriesMade() > before);
+        }
+    }
+
+    @Test
     void leadershipIsNotHandedToANodeThatIsDown() throws IOException {
         cluster.node("c").crash();
 

@@ -65,6 +65,10 @@ final class TestNode {
         return metrics.counter("replication." + counter).count();
     }
 
+    long entriesMade() {
+        return metrics.summary("replication.entry.commands").count();
+    }
+
     double logBytes() {
         return metrics.get("replication.log.bytes").gauge().value();
     }

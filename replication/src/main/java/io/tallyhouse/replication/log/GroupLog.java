@@ -60,8 +60,14 @@ public final class GroupLog {
     }
 
     public synchronized void append(List<Entry> entries, long commitIndex) {
+        appendUnhurried(entries, commitIndex);
+        writer.hurry();
+    }
+
+    /** The entries wait for the next sync that anyone asks for. */
+    public synchronized void appendUnhurried(List<Entry> entries, long commitIndex) {
         takeIntoUse();
-        lastPosition = write(entries.stream()
+        lastPosition = add(entries.stream()
                 .map(entry ->
                         record().setEntry(entry).setCommitIndex(commitIndex).build())
                 .toList());
@@ -87,6 +93,15 @@ public final class GroupLog {
     /** Runs {@code task} once everything so far is durable, perhaps on the log's thread, which it must not block. */
     public void afterSync(Runnable task) {
         writer.afterSync(Math.max(lastPosition, statePosition), task);
+    }
+
+    /** As {@link #afterSync}, but waits only for the entries up to this one. */
+    public void afterSyncOf(long index, Runnable task) {
+        long position;
+        synchronized (this) {
+            position = Math.min(positionFrom(index), lastPosition);
+        }
+        writer.afterSync(position, task);
     }
 
     /** As {@link #afterSync}, but does not wait for entries. */
@@ -211,6 +226,12 @@ public final class GroupLog {
     }
 
     private long write(List<LogRecord> written) {
+        long position = add(written);
+        writer.hurry();
+        return position;
+    }
+
+    private long add(List<LogRecord> written) {
         long[] positions = writer.append(written);
         for (int i = 0; i < positions.length; i++) {
             records.accept(written.get(i), positions[i]);

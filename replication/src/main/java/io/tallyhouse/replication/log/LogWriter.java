@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 final class LogWriter {
     private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
+    private static final long MAX_UNHURRIED_BYTES = 64 << 10;
 
     /** Makes one frame durable. */
     @FunctionalInterface
@@ -28,6 +29,9 @@ final class LogWriter {
     private Frame storing = new Frame();
     private List<Waiter> waiters = new ArrayList<>();
     private long fillingPosition;
+    /** A sync of the frame that is filling has been asked for. */
+    private boolean hurried;
+
     private volatile boolean failing;
     private volatile long syncedEnd;
     private volatile boolean backlogged;
@@ -39,34 +43,41 @@ final class LogWriter {
         this.thread = thread;
     }
 
-    /** Returns the records' positions. They share a frame, so a crash keeps all or none. */
+    /** Returns the records' positions. They share a frame, so a crash keeps all or none. Only many start a sync. */
     long[] append(List<LogRecord> records) {
         long[] positions = new long[records.size()];
-        boolean first;
+        boolean many;
         synchronized (this) {
-            first = filling.isEmpty();
             for (int i = 0; i < positions.length; i++) {
                 positions[i] = fillingPosition + filling.add(records.get(i));
             }
             backlogged = filling.size() > MAX_BACKLOG_BYTES;
+            many = filling.size() > MAX_UNHURRIED_BYTES;
         }
-        if (first) {
-            syncSoon();
+        if (many) {
+            hurry();
         }
         return positions;
     }
 
+    /** Has all that was appended synced soon. */
+    void hurry() {
+        synchronized (this) {
+            if (hurried || filling.isEmpty()) {
+                return;
+            }
+            hurried = true;
+        }
+        syncSoon();
+    }
+
     /** Runs {@code task} once the record at {@code position} is durable: at once, or on the syncing thread. */
     void afterSync(long position, Runnable task) {
-        if (position >= syncedEnd) {
-            synchronized (this) {
-                if (position >= syncedEnd) {
-                    waiters.add(new Waiter(position, task));
-                    return;
-                }
-            }
+        if (position < syncedEnd || !addWaiter(position, task)) {
+            task.run();
+        } else if (isFilling(position)) {
+            hurry();
         }
-        task.run();
     }
 
     long syncedEnd() {
@@ -104,6 +115,14 @@ final class LogWriter {
         });
     }
 
+    private synchronized boolean addWaiter(long position, Runnable task) {
+        return position >= syncedEnd && waiters.add(new Waiter(position, task));
+    }
+
+    private synchronized boolean isFilling(long position) {
+        return position >= fillingPosition;
+    }
+
     /** A frame that failed is written again whole, because the kernel may have dropped its pages. */
     private void storeFrames(List<Waiter> due) throws IOException {
         try {
@@ -132,6 +151,7 @@ final class LogWriter {
         filling = empty;
         fillingPosition += storing.size();
         backlogged = false;
+        hurried = false;
         return true;
     }
 

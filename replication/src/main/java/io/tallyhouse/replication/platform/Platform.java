@@ -4,7 +4,7 @@ import java.util.concurrent.Executor;
 
 /** Every thread, clock and source of chance that replication uses, so that a simulation can supply its own. */
 public interface Platform extends AutoCloseable {
-    /** The same loop on every call for one group. */
+    /** The same loop for every group, since they send together. */
     Loop loop(int group);
 
     /** Writes and syncs the shared log. */

@@ -35,7 +35,7 @@ final class CatchUp {
         this.followers = followers;
     }
 
-    /** Calls {@code send} at most once, on any thread. If it does not, MicroRaft soon asks again. */
+    /** Calls {@code send} at most once, on any thread. If it does not, the feed soon asks again. */
     void nextAppend(RaftEndpoint peer, Consumer<Append.Builder> send) {
         RaftState state = node.get().state();
         FollowerState follower = state.leaderState().getFollowerState(peer);
@@ -69,7 +69,7 @@ final class CatchUp {
 
     private List<Entry> read(long from, long to) {
         try {
-            return context.log().read(from, to, Outbox.APPEND_BYTES);
+            return context.log().read(from, to, Feed.APPEND_BYTES);
         } catch (IOException | DamagedException problem) {
             LOG.warn(
                     "Group {} cannot read entries {} to {}; a follower will copy the rows",

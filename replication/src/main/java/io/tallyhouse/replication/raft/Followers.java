@@ -72,7 +72,6 @@ final class Followers {
     CompletableFuture<List<Member>> rollCall() {
         long startNanos = context.platform().nanoTime();
         long commitIndex = node.get().state().commitIndex();
-        // A read makes MicroRaft write to every follower at once.
         CompletableFuture<Boolean> confirmed = node.get()
                 .query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
                 .handle((_, problem) -> problem == null);

@@ -18,6 +18,7 @@ public record GroupContext(
         Platform platform,
         WallClock wallClock,
         FullDisks disks,
+        Rounds rounds,
         Duration leaderTimeout,
         MeterRegistry metrics) {
     public Loop loop() {

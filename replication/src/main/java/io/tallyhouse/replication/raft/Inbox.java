@@ -2,15 +2,12 @@ package io.tallyhouse.replication.raft;
 
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
 import io.microraft.model.message.RaftMessage;
 import io.tallyhouse.replication.wire.Append;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Member;
-import io.tallyhouse.replication.wire.Mismatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +17,18 @@ final class Inbox {
     private final RaftNodeImpl node;
     private final Followers followers;
     private final ApplyQueue applying;
+    private final Feeds feeds;
+    private final LogStore store;
 
-    Inbox(GroupContext context, RaftNodeImpl node, Followers followers, ApplyQueue applying) {
+    Inbox(
+            GroupContext context,
+            RaftNodeImpl node,
+            Followers followers,
+            ApplyQueue applying,
+            Feeds feeds,
+            LogStore store) {
+        this.feeds = feeds;
+        this.store = store;
         this.applying = applying;
         this.context = context;
         this.node = node;
@@ -38,21 +45,25 @@ final class Inbox {
                 .setNode(fromNode)
                 .setIncarnation(envelope.getFromIncarnation())
                 .build());
-        if (envelope.hasAppendedThrough() || envelope.hasMismatch()) {
-            followers.answered(sender);
-        }
         // MicroRaft knows no demotion, and would count the votes of members that are out, its own among them.
         if ((envelope.hasPreVoteGranted() || envelope.hasVoteGranted())
                 && !(node.state().isVotingMember(sender) && node.state().isVotingMember(node.getLocalEndpoint()))) {
             return;
         }
         RaftMessage message = decode(sender, envelope);
-        if (message != null) {
+        if (message == null) {
+            return;
+        }
+        if (envelope.hasAppendedThrough() || envelope.hasMismatch()) {
+            followers.answered(sender);
+            feeds.answered(sender, envelope, () -> node.handle(message));
+        } else {
             node.handle(message);
         }
-        if (envelope.hasAppendedThrough()) {
-            sendWaitingEntries(sender);
+        if (envelope.hasAppendedThrough() && envelope.getTerm() == node.state().term()) {
+            store.countLeaderOnceSynced(envelope.getAppendedThrough());
         }
+        feeds.send();
     }
 
     /** A log below the floor may lack an entry that this replica acknowledged and then forgot. */
@@ -60,20 +71,7 @@ final class Inbox {
         return LogPoints.ORDER.compare(last, context.log().state().getFloor()) >= 0;
     }
 
-    /** After the answer to a read's empty append, MicroRaft would leave them until the next heartbeat. */
-    private void sendWaitingEntries(RaftEndpoint sender) {
-        FollowerState follower = follower(sender);
-        if (follower != null && follower.nextIndex() <= node.state().log().lastLogOrSnapshotIndex()) {
-            node.sendAppendEntriesRequest(sender);
-        }
-    }
-
-    /** Null unless this replica leads, and the sender is a member. */
-    private @Nullable FollowerState follower(RaftEndpoint sender) {
-        LeaderState leadership = node.state().leaderState();
-        return leadership == null ? null : leadership.getFollowerStateOrNull(sender);
-    }
-
+    /** An answer loses its flow sequence and the refused index, which are for {@link Feed} alone. */
     private @Nullable RaftMessage decode(RaftEndpoint sender, Envelope envelope) {
         return switch (envelope.getBodyCase()) {
             case APPEND -> append(sender, envelope);
@@ -84,7 +82,6 @@ final class Inbox {
                         .setSender(sender)
                         .setTerm(envelope.getTerm())
                         .setQuerySequenceNumber(envelope.getQuerySequence())
-                        .setFlowControlSequenceNumber(envelope.getFlowSequence())
                         .setLastLogIndex(envelope.getAppendedThrough())
                         .build();
             case MISMATCH ->
@@ -94,8 +91,6 @@ final class Inbox {
                         .setSender(sender)
                         .setTerm(envelope.getTerm())
                         .setQuerySequenceNumber(envelope.getQuerySequence())
-                        .setFlowControlSequenceNumber(envelope.getFlowSequence())
-                        .setExpectedNextIndex(rewind(sender, envelope))
                         .build();
             case PRE_VOTE_GRANTED ->
                 Models.FACTORY
@@ -193,26 +188,5 @@ final class Inbox {
                         .setSticky(envelope.hasVote())
                         .build();
         };
-    }
-
-    /**
-     * MicroRaft steps back one entry a round trip, and never below what the follower once had. This puts it one step
-     * above where the follower asks to resume, even if an old disk took that back, and returns the index to expect.
-     */
-    private long rewind(RaftEndpoint sender, Envelope envelope) {
-        FollowerState follower = follower(sender);
-        Mismatch mismatch = envelope.getMismatch();
-        if (follower == null
-                || envelope.getTerm() != node.state().term()
-                || mismatch.getRefusedIndex() != follower.nextIndex()) {
-            return mismatch.getRefusedIndex();
-        }
-        if (mismatch.getRetryAfter() >= follower.nextIndex() - 1) {
-            // What it refused was a request of an earlier term.
-            return 0;
-        }
-        follower.matchIndex(Math.min(follower.matchIndex(), mismatch.getRetryAfter()));
-        follower.nextIndex(Math.min(follower.nextIndex(), mismatch.getRetryAfter() + 2));
-        return follower.nextIndex();
     }
 }

@@ -31,6 +31,7 @@ final class LeaderDesk {
     private final RaftNodeImpl node;
     private final RowStore rows;
     private final Followers followers;
+    private final Feeds feeds;
     private final Supplier<Standing> standing;
     private final Proposals proposals;
     private final Queries queries;
@@ -46,12 +47,14 @@ final class LeaderDesk {
             RowStore rows,
             ApplyQueue applying,
             Followers followers,
+            Feeds feeds,
             Supplier<Standing> standing,
             Consumer<Throwable> halt) {
         this.context = context;
         this.node = node;
         this.rows = rows;
         this.followers = followers;
+        this.feeds = feeds;
         this.standing = standing;
         LeaderClock clock = new LeaderClock(context, node.state(), rows);
         this.proposals = new Proposals(context, node, rows, applying, clock, this::wake);
@@ -68,7 +71,7 @@ final class LeaderDesk {
         return switch (request.getBodyCase()) {
             case COMMAND -> enqueue(proposals.queue(), request.getCommand());
             case QUERY -> enqueue(queries.queue(), request.getQuery());
-            case STANDING -> onLoop(() -> followers.rollCall().thenApply(this::report));
+            case STANDING -> onLoop(this::rollCall);
             case CHANGE -> onLoop(() -> change(request.getChange()));
             case HAND_OVER_TO ->
                 onLoop(() -> handover.begin(request.getHandOverTo()).whenComplete((_, _) -> wake()));
@@ -79,7 +82,7 @@ final class LeaderDesk {
     /** MicroRaft is not reentrant, so its callbacks only ask for the work to be done later. */
     void wake() {
         if ((proposals.isReady() || !queries.queue().isEmpty()) && woken.compareAndSet(false, true)) {
-            context.loop().execute(() -> {
+            context.rounds().join(() -> {
                 woken.set(false);
                 work();
             });
@@ -124,6 +127,7 @@ final class LeaderDesk {
                 proposals.appendNext();
             }
             queries.confirmWaiting();
+            feeds.send();
         }
     }
 
@@ -137,6 +141,12 @@ final class LeaderDesk {
         return completedFuture(task)
                 .thenComposeAsync(_ -> leads() ? task.get() : completedFuture(Replies.NOT_LEADER), context.loop())
                 .applyToEither(closed, reply -> reply);
+    }
+
+    private CompletableFuture<Reply> rollCall() {
+        CompletableFuture<List<Member>> present = followers.rollCall();
+        feeds.callAll();
+        return present.thenApply(this::report);
     }
 
     private Reply report(List<Member> caughtUp) {
@@ -176,8 +186,9 @@ final class LeaderDesk {
             return completedFuture(failed);
         }
         // MicroRaft's own call refuses a third learner, and to add again a member that it started with.
-        return node.replicate(Models.operation(applied(change)))
-                .handle((_, problem) -> problem == null ? Replies.DONE : failed);
+        CompletableFuture<?> committed = node.replicate(Models.operation(applied(change)));
+        feeds.send();
+        return committed.handle((_, problem) -> problem == null ? Replies.DONE : failed);
     }
 
     /** The change as the log holds it: with its result in place of the membership that it was planned on. */

@@ -12,6 +12,7 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
+import io.tallyhouse.replication.wire.Entry;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,8 +24,10 @@ import java.util.function.Supplier;
 final class LogStore implements RaftStore {
     private final GroupContext context;
     private final Supplier<RaftNodeImpl> node;
+    private final Feeds feeds;
 
-    LogStore(GroupContext context, Supplier<RaftNodeImpl> node) {
+    LogStore(GroupContext context, Supplier<RaftNodeImpl> node, Feeds feeds) {
+        this.feeds = feeds;
         this.context = context;
         this.node = node;
     }
@@ -38,14 +41,32 @@ final class LogStore implements RaftStore {
                         : state.setTerm(term.getTerm()).setVotedFor(Models.member(vote)));
     }
 
+    /**
+     * A leader's copy is of no use until a follower answers, so it may wait for a sync that happens anyway. A change of
+     * members may leave no follower to wait for.
+     */
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
         RaftState state = node.get().state();
-        context.log().append(entries.stream().map(Models::entry).toList(), state.commitIndex());
-        LeaderState leadership = state.leaderState();
-        if (leadership != null) {
-            long index = entries.getLast().getIndex();
-            context.log().afterSync(() -> context.loop().execute(() -> synced(leadership, index)));
+        List<Entry> stored = entries.stream().map(Models::entry).toList();
+        if (state.leaderState() == null) {
+            context.log().append(stored, state.commitIndex());
+            context.rounds().followed();
+        } else if (state.logReplicationQuorumSize() == 1 || stored.getLast().hasChange()) {
+            context.log().append(stored, state.commitIndex());
+            countLeaderOnceSynced(stored.getLast().getIndex());
+        } else if (context.rounds().expectsSync()) {
+            context.log().appendUnhurried(stored, state.commitIndex());
+        } else {
+            context.log().append(stored, state.commitIndex());
+        }
+    }
+
+    /** By the time a follower has the entry, the leader's sync is mostly over, and nobody had to be woken for it. */
+    void countLeaderOnceSynced(long index) {
+        LeaderState leadership = node.get().state().leaderState();
+        if (leadership != null && index > leadership.flushedLogIndex()) {
+            context.log().afterSyncOf(index, () -> context.loop().execute(() -> synced(leadership, index)));
         }
     }
 
@@ -94,6 +115,7 @@ final class LogStore implements RaftStore {
                 && index > leadership.flushedLogIndex()) {
             leadership.flushedLogIndex(index);
             node.get().tryAdvanceCommitIndex();
+            feeds.send();
         }
     }
 }

@@ -5,7 +5,6 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
-import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -16,42 +15,25 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
-import io.tallyhouse.replication.wire.Append;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Mismatch;
 import io.tallyhouse.transport.Service;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Sends MicroRaft's messages, each once the log holds what it promises. */
 final class Outbox implements io.microraft.transport.Transport {
-    /** A follower applies what it is sent in one go, while the other groups of its loop wait. */
-    static final long APPEND_BYTES = 256 << 10;
-
-    private static final long QUIET_NANOS = Duration.ofMillis(50).toNanos();
-
     private final GroupContext context;
     private final long generation;
     private final Supplier<RaftNodeImpl> node;
     private final BooleanSupplier mayCampaign;
-    private final CatchUp catchUp;
-    private final Map<RaftEndpoint, Long> lastAppendNanos = new HashMap<>();
 
-    Outbox(
-            GroupContext context,
-            long generation,
-            Supplier<RaftNodeImpl> node,
-            CatchUp catchUp,
-            BooleanSupplier mayCampaign) {
+    Outbox(GroupContext context, long generation, Supplier<RaftNodeImpl> node, BooleanSupplier mayCampaign) {
         this.context = context;
         this.generation = generation;
         this.node = node;
         this.mayCampaign = mayCampaign;
-        this.catchUp = catchUp;
     }
 
     @Override
@@ -60,40 +42,35 @@ final class Outbox implements io.microraft.transport.Transport {
                 && context.transport().isConnected(Models.member(endpoint).getNode());
     }
 
+    /** Appends are made by {@link Feed}. MicroRaft waits in vain for the answer to its first, and so makes no more. */
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-        if (target.equals(Models.NOBODY) || isBeingPutOut(target)) {
+        if (withholdsFrom(target)
+                || message instanceof AppendEntriesRequest
+                || message instanceof InstallSnapshotRequest
+                || (message instanceof PreVoteRequest && !mayCampaign.getAsBoolean())) {
             return;
         }
-        String peer = Models.member(target).getNode();
-        Envelope.Builder envelope = Envelope.newBuilder()
+        context.log().afterSync(delivery(target, withBody(envelope(target, message.getTerm()), message)));
+    }
+
+    /** From any thread. A leader's entries travel before it has synced them. */
+    void sendAppend(RaftEndpoint target, Envelope.Builder envelope) {
+        context.log().afterStateSync(delivery(target, envelope));
+    }
+
+    Envelope.Builder envelope(RaftEndpoint target, int term) {
+        return Envelope.newBuilder()
                 .setGroup(context.group())
                 .setGeneration(generation)
-                .setFromIncarnation(Models.member(message.getSender()).getIncarnation())
+                .setFromIncarnation(Models.member(node.get().getLocalEndpoint()).getIncarnation())
                 .setToIncarnation(Models.member(target).getIncarnation())
-                .setTerm(message.getTerm())
+                .setTerm(term)
                 .setWallTimeMs(context.platform().wallTimeMs());
-        switch (message) {
-            case AppendEntriesRequest request -> {
-                // Followers serve no reads, so news of a commit can wait for the next entry or heartbeat.
-                if (request.getFlowControlSequenceNumber() != 0 || isQuiet(target)) {
-                    envelope.setQuerySequence(request.getQuerySequenceNumber())
-                            .setFlowSequence(request.getFlowControlSequenceNumber());
-                    lastAppendNanos.put(target, context.platform().nanoTime());
-                    sendAppend(peer, envelope.setAppend(append(request)));
-                }
-            }
-            case InstallSnapshotRequest request -> {
-                envelope.setQuerySequence(request.getQuerySequenceNumber())
-                        .setFlowSequence(request.getFlowControlSequenceNumber());
-                catchUp.nextAppend(target, append -> sendAppend(peer, envelope.setAppend(append)));
-            }
-            case PreVoteRequest _ when !mayCampaign.getAsBoolean() -> {}
-            default -> {
-                ByteString bytes = withBody(envelope, message).build().toByteString();
-                context.log().afterSync(() -> context.transport().send(peer, Service.RAFT, bytes));
-            }
-        }
+    }
+
+    boolean withholdsFrom(RaftEndpoint target) {
+        return target.equals(Models.NOBODY) || isBeingPutOut(target);
     }
 
     /** With that change in its log it could not stand, though it may be the only one left with some commits. */
@@ -104,30 +81,9 @@ final class Outbox implements io.microraft.transport.Transport {
                 && state.committedGroupMembers().isVotingMember(target);
     }
 
-    /** A leader's entries travel while it syncs them. */
-    private void sendAppend(String peer, Envelope.Builder envelope) {
+    private Runnable delivery(RaftEndpoint target, Envelope.Builder envelope) {
         ByteString bytes = envelope.build().toByteString();
-        context.log().afterStateSync(() -> context.transport().send(peer, Service.RAFT, bytes));
-    }
-
-    private boolean isQuiet(RaftEndpoint peer) {
-        Long lastNanos = lastAppendNanos.get(peer);
-        return lastNanos == null || context.platform().nanoTime() - lastNanos >= QUIET_NANOS;
-    }
-
-    private static Append.Builder append(AppendEntriesRequest request) {
-        Append.Builder append = Append.newBuilder()
-                .setPrevious(LogPoints.of(request.getPreviousLogTerm(), request.getPreviousLogIndex()))
-                .setCommitIndex(request.getCommitIndex());
-        long bytes = 0;
-        for (LogEntry entry : request.getLogEntries()) {
-            if (bytes >= APPEND_BYTES) {
-                break;
-            }
-            append.addEntries(Models.entry(entry));
-            bytes += Models.sizeBytes(entry);
-        }
-        return append;
+        return () -> context.transport().send(Models.member(target).getNode(), Service.RAFT, bytes);
     }
 
     private Envelope.Builder withBody(Envelope.Builder envelope, RaftMessage message) {

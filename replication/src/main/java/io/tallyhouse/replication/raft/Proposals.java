@@ -15,14 +15,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns a leader's waiting commands into entries, one entry at a time. MicroRaft sends a follower nothing until it
- * has answered, so a command that arrives meanwhile loses no time by joining the next entry.
- */
+/** Turns a leader's waiting commands into entries. */
 final class Proposals {
     private static final int ENTRY_COMMANDS = 256;
+    /** With more, a busy group would pay for many small entries, and gain no time. */
+    private static final int MAX_REPLICATING = 3;
     /** Past this, commands wait where they can still be refused. */
     private static final int MAX_UNAPPLIED_ENTRIES = 3;
     /** An idle group records the time this often, which bounds what a failover adds to a lease. */
@@ -52,7 +52,7 @@ final class Proposals {
     /** Those that are in the log, oldest first. */
     private final Deque<Sent> unanswered = new ArrayDeque<>();
 
-    private volatile boolean replicating;
+    private final AtomicInteger replicating = new AtomicInteger();
 
     Proposals(
             GroupContext context,
@@ -82,7 +82,7 @@ final class Proposals {
 
     /** From any thread: whether {@link #appendNext} has work that it will not be called for anyway. */
     boolean isReady() {
-        return !replicating && !queue.isEmpty();
+        return replicating.get() < MAX_REPLICATING && !queue.isEmpty();
     }
 
     void appendNext() {
@@ -94,24 +94,24 @@ final class Proposals {
                     Replies.failure(
                             Failure.UNAVAILABLE, "too many of the disks of group " + context.group() + " are full"));
         }
-        if (state.commitIndex() < state.log().lastLogOrSnapshotIndex()
+        // Around a change of members, each entry must tell the followers that the one before it is committed.
+        boolean settled = state.commitIndex() - state.effectiveGroupMembers().getLogIndex() >= ENTRIES_AFTER_CHANGE;
+        long uncommitted = state.log().lastLogOrSnapshotIndex() - state.commitIndex();
+        if (uncommitted >= (settled && !queue.isEmpty() ? MAX_REPLICATING : 1)
                 || applying.size() >= MAX_UNAPPLIED_ENTRIES
                 || context.log().isBacklogged()) {
             return;
         }
         LogPosition now = clock.now();
-        long sinceChange = state.commitIndex() - state.committedGroupMembers().getLogIndex();
-        if (queue.isEmpty()
-                && sinceChange >= ENTRIES_AFTER_CHANGE
-                && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
+        if (queue.isEmpty() && settled && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
-        List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Outbox.APPEND_BYTES);
+        List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Feed.APPEND_BYTES);
         Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
         requests.forEach(request -> batch.addCommands(request.payload()));
         entrySizes.record(requests.size());
         forgetAnswered();
-        replicating = true;
+        replicating.incrementAndGet();
         long sentNanos = requests.isEmpty()
                 ? context.platform().nanoTime()
                 : queuedTimes.finish(requests.getFirst().arrivalNanos());
@@ -144,7 +144,7 @@ final class Proposals {
             List<RequestQueue.Request> requests,
             long sentNanos,
             @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
-        replicating = false;
+        replicating.decrementAndGet();
         if (committed == null) {
             queue.answer(requests, unknown);
         } else {

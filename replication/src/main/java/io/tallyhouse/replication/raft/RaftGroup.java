@@ -27,7 +27,6 @@ import java.util.function.Consumer;
 /** A running member of a group: MicroRaft on our log, rows and transport. Use it on the group's loop, except where said. */
 public final class RaftGroup {
     private static final int MAX_UNCOMMITTED_ENTRIES = 8192;
-    private static final int MAX_APPEND_ENTRIES = 512;
     private static final Duration FOUNDING_HEAD_START = Duration.ofSeconds(5);
     private static final Duration HEAD_START = Duration.ofSeconds(1);
 
@@ -39,6 +38,7 @@ public final class RaftGroup {
     private final Followers followers;
     private final ApplyQueue applying;
     private final Applier applier;
+    private final Feeds feeds;
     private final Inbox inbox;
     private final LeaderDesk desk;
     private final Consumer<Throwable> onHalt;
@@ -59,6 +59,9 @@ public final class RaftGroup {
         this.applying = new ApplyQueue(
                 context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
         this.applier = new Applier(applying, rows.applied().getMembers(), this::node);
+        Outbox outbox = new Outbox(context, rows.applied().getGeneration(), this::node, this::mayCampaign);
+        this.feeds = new Feeds(context, this::node, outbox, new CatchUp(context, this::node, followers));
+        LogStore store = new LogStore(context, this::node, feeds);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(context.group())
                 .setRestoredState(restoredState(context, rows.applied(), tail))
@@ -66,18 +69,13 @@ public final class RaftGroup {
                 .setExecutor(timers)
                 .setClock(timers.clock())
                 .setRandom(new Random(context.platform().randomLong()))
-                .setStore(new LogStore(context, this::node))
-                .setTransport(new Outbox(
-                        context,
-                        rows.applied().getGeneration(),
-                        this::node,
-                        new CatchUp(context, this::node, followers),
-                        this::mayCampaign))
+                .setStore(store)
+                .setTransport(outbox)
                 .setStateMachine(applier)
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
-        this.inbox = new Inbox(context, node, followers, applying);
-        this.desk = new LeaderDesk(context, node, rows, applying, followers, this::standing, this::halt);
+        this.inbox = new Inbox(context, node, followers, applying, feeds, store);
+        this.desk = new LeaderDesk(context, node, rows, applying, followers, feeds, this::standing, this::halt);
     }
 
     public void start() {
@@ -169,6 +167,7 @@ public final class RaftGroup {
             node.toFollower(node.state().term());
         }
         desk.tick();
+        feeds.tick();
     }
 
     /** May be called from inside MicroRaft, which is therefore stopped only afterwards. */
@@ -211,7 +210,6 @@ public final class RaftGroup {
                 .setRaftNodeReportPublishPeriodSecs(600)
                 .setCommitCountToTakeSnapshot(Applier.SNAPSHOT_INTERVAL)
                 .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRIES)
-                .setAppendEntriesRequestBatchSize(MAX_APPEND_ENTRIES)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
     }

@@ -7,6 +7,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Duration;
@@ -80,14 +81,16 @@ final class Timers implements RaftNodeExecutor {
         }
     }
 
+    /** MicroRaft never resends an append, since {@link Feed} does. */
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         if (task instanceof LeaderElectionTimeoutTask) {
             scheduleEndOfCandidacy();
         } else if (task instanceof HeartbeatTask && node.get().state().role() == RaftRole.LEADER) {
-            // Leaders' heartbeats share packets. Followers keep their own rhythm, or they would all stand at once.
+            // Leaders check their majority on the shared tick. Followers keep their own rhythm, or they would all stand
+            // at once.
             context.loop().schedule(task, TICK.plus(untilNextTick()));
-        } else {
+        } else if (!(task instanceof LeaderBackoffResetTask)) {
             context.loop().schedule(task, Duration.ofNanos(unit.toNanos(delay) / SPEED));
         }
     }

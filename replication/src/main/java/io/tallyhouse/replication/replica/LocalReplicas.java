@@ -20,6 +20,7 @@ import io.tallyhouse.replication.raft.FullDisks;
 import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.Replies;
+import io.tallyhouse.replication.raft.Rounds;
 import io.tallyhouse.replication.raft.WallClock;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.wire.CopyRequest;
@@ -62,6 +63,7 @@ public final class LocalReplicas implements AutoCloseable {
     private final Duration leaderTimeout;
     private final WallClock wallClock;
     private final FullDisks disks;
+    private final Rounds rounds;
     private final DiskWatch diskWatch;
     private final CopyPace pace;
     private final SharedLog log;
@@ -87,6 +89,7 @@ public final class LocalReplicas implements AutoCloseable {
         this.log = SharedLog.open(directory.resolve("log"), settings, platform, metrics);
         this.databases = databases;
         this.disks = new FullDisks(transport, platform);
+        this.rounds = new Rounds(settings, platform.loop(Groups.ROOT), platform::nanoTime);
         this.diskWatch = new DiskWatch(
                 Files.getFileStore(directory),
                 settings.get(ReplicationSettings.RESERVED_BYTES),
@@ -151,7 +154,16 @@ public final class LocalReplicas implements AutoCloseable {
     public synchronized void host(int group, List<String> nodes, StateMachine machine) {
         if (!replicas.containsKey(group)) {
             GroupContext context = new GroupContext(
-                    group, machine, log.group(group), transport, platform, wallClock, disks, leaderTimeout, metrics);
+                    group,
+                    machine,
+                    log.group(group),
+                    transport,
+                    platform,
+                    wallClock,
+                    disks,
+                    rounds,
+                    leaderTimeout,
+                    metrics);
             Replica replica = new Replica(context, nodes, directory(group), databases, pace, retirement(group));
             replicas.put(group, replica);
             replica.start();

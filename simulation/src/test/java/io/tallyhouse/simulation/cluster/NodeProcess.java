@@ -13,7 +13,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /** One run of a node's program: its threads, as tasks that the world runs after random delays, and its clocks. */
 final class NodeProcess implements Platform {
@@ -21,7 +20,7 @@ final class NodeProcess implements Platform {
     private final Machine machine;
     private final Chance chance;
     private final long nanoOffset;
-    private final List<SerialThread> loops;
+    private final SerialThread loop;
     private final SerialThread logWriter;
     private final SerialThread io;
     private final Map<CompletableFuture<?>, Runnable> onDeath = new LinkedHashMap<>();
@@ -34,9 +33,7 @@ final class NodeProcess implements Platform {
         this.machine = machine;
         this.chance = world.chance();
         this.nanoOffset = chance.anyLong() >> 2;
-        this.loops = Stream.generate(() -> new SerialThread(this::wakeNanos))
-                .limit(1 + chance.below(2))
-                .toList();
+        this.loop = new SerialThread(this::wakeNanos);
         this.logWriter = new SerialThread(this::diskNanos);
         this.io = new SerialThread(this::wakeNanos);
     }
@@ -79,7 +76,7 @@ final class NodeProcess implements Platform {
 
     @Override
     public Loop loop(int group) {
-        return loops.get(group % loops.size());
+        return loop;
     }
 
     @Override
