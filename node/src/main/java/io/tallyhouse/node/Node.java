@@ -172,7 +172,7 @@ final class Node implements AutoCloseable {
                 transport,
                 () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
                 housekeeper::backlogs);
-        startUpkeep(housekeeper, catalog, objects);
+        startUpkeep(housekeeper, catalog, objects, new ChoreOffers(transport, cluster));
 
         Gateway.Security security = secrets.forPorts(home.tenants(), clock.checked());
         SignedCredentials credentials = new SignedCredentials(config.secret());
@@ -225,13 +225,14 @@ final class Node implements AutoCloseable {
         started.close();
     }
 
-    private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects) {
+    private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {
         Set<Role> roles = config.self().roles();
+        if (roles.contains(Role.WORKER)) {
+            offers.deliverTo(own(Maintenance.start(catalog, objects, clock, settings, metrics))::offer);
+        }
+        catalog.upkeep().onDue(offers);
         if (roles.contains(Role.CATALOG)) {
             housekeeper.start();
-        }
-        if (roles.contains(Role.WORKER)) {
-            own(Maintenance.start(catalog, objects, clock, roles.contains(Role.CATALOG), settings, metrics));
         }
     }
 

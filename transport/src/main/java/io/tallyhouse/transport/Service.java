@@ -16,7 +16,7 @@ public enum Service {
     STORE_CONTROL(5),
     /** Object bytes and listings. */
     STORE_DATA(6),
-    /** Joining and the cluster map. */
+    /** Joining and the cluster map, and as one-way messages the offers of maintenance. */
     CLUSTER(7),
     /** What tenants have used on each node. */
     USAGE(8),

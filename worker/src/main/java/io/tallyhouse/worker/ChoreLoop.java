@@ -1,31 +1,33 @@
 package io.tallyhouse.worker;
 
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Goes round the shards, claiming as many tables as it has free slots for, and gives each one turn of one chore. */
+/** Claims tables from the shards that it is told have one chore due, and gives them their turns. It never polls. */
 final class ChoreLoop implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ChoreLoop.class);
 
@@ -35,26 +37,32 @@ final class ChoreLoop implements AutoCloseable {
     private static final int TRIES = 3;
     private static final Duration LEAST_REST = Duration.ofSeconds(1);
 
-    /** One bounded turn of work on one table. */
+    /** One bounded turn of work, on tables of one shard. */
     interface Job {
-        /** After a failure the table is offered again when its lease ends. */
-        void run(TableId table);
+        /** Returns whether any is due again at once. After a failure they are offered again when their lease ends. */
+        boolean run(List<TableId> tables);
     }
 
-    record Plan(Chore chore, Job job, int slots, Duration poll, Duration lease, Thread.Builder threads) {}
+    /**
+     * @param slots how many turns run at once
+     * @param reserve how many more are claimed with them and wait for a slot, so that they share the claim's cost
+     */
+    record Plan(
+            Chore chore, Job job, int tablesPerTurn, int slots, int reserve, Duration lease, Thread.Builder threads) {}
 
     private final Plan plan;
-    private final Catalog catalog;
+    private final Upkeep upkeep;
     private final MeterRegistry metrics;
     private final String name;
     private final ExecutorService threads;
+    private final Queue<List<TableId>> waiting = new ConcurrentLinkedQueue<>();
     private final Semaphore freeSlots;
     private final BlockingQueue<Integer> shardsToAsk = new LinkedBlockingQueue<>();
     private final Map<Integer, Long> restUntilNanos = new HashMap<>();
 
-    private ChoreLoop(Plan plan, Catalog catalog, MeterRegistry metrics) {
+    private ChoreLoop(Plan plan, Upkeep upkeep, MeterRegistry metrics) {
         this.plan = plan;
-        this.catalog = catalog;
+        this.upkeep = upkeep;
         this.metrics = metrics;
         this.name = plan.chore().name().toLowerCase(Locale.ROOT);
         this.threads =
@@ -62,8 +70,8 @@ final class ChoreLoop implements AutoCloseable {
         this.freeSlots = new Semaphore(plan.slots());
     }
 
-    static ChoreLoop start(Plan plan, Catalog catalog, MeterRegistry metrics) {
-        ChoreLoop loop = new ChoreLoop(plan, catalog, metrics);
+    static ChoreLoop start(Plan plan, Upkeep upkeep, MeterRegistry metrics) {
+        ChoreLoop loop = new ChoreLoop(plan, upkeep, metrics);
         loop.threads.execute(loop::dispatch);
         return loop;
     }
@@ -86,23 +94,15 @@ final class ChoreLoop implements AutoCloseable {
 
     private void dispatch() {
         try {
-            long nextRoundNanos = System.nanoTime();
             while (!threads.isShutdown()) {
-                if (System.nanoTime() - nextRoundNanos >= 0) {
-                    catalog.shards().get().forEach(this::ask);
-                    nextRoundNanos = System.nanoTime() + plan.poll().toNanos();
-                }
-                Integer shard = shardsToAsk.poll(nextRoundNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-                if (shard != null) {
-                    serve(shard);
-                }
+                serve(shardsToAsk.take());
             }
         } catch (InterruptedException | RejectedExecutionException closed) {
             LOG.debug("The {} loop has stopped", name);
         }
     }
 
-    /** Has the shard asked for work without waiting for the next round. */
+    /** Has the shard asked for work, once a slot is free. */
     synchronized void ask(int shard) {
         if (!shardsToAsk.contains(shard)) {
             shardsToAsk.add(shard);
@@ -111,12 +111,29 @@ final class ChoreLoop implements AutoCloseable {
 
     private void serve(int shard) throws InterruptedException {
         freeSlots.acquire();
-        int room = 1 + freeSlots.drainPermits();
+        int slots = 1 + freeSlots.drainPermits();
+        int room = (slots + plan.reserve()) * plan.tablesPerTurn();
         List<TableId> tables = claim(shard, room);
-        freeSlots.release(room - tables.size());
-        tables.forEach(table -> threads.execute(() -> run(table)));
+        List<List<TableId>> turns = Lists.partition(tables, plan.tablesPerTurn());
+        waiting.addAll(turns);
+        int used = Math.min(slots, turns.size());
+        freeSlots.release(slots - used);
+        for (int slot = 0; slot < used; slot++) {
+            threads.execute(this::work);
+        }
         if (tables.size() == room) {
             ask(shard);
+        }
+    }
+
+    /** A slot is free only once no turn waits, so no more than one claim's do. */
+    private void work() {
+        try {
+            for (List<TableId> turn = waiting.poll(); turn != null && !threads.isShutdown(); turn = waiting.poll()) {
+                run(turn);
+            }
+        } finally {
+            freeSlots.release();
         }
     }
 
@@ -126,7 +143,7 @@ final class ChoreLoop implements AutoCloseable {
             return List.of();
         }
         try {
-            return catalog.upkeep().claim(shard, plan.chore(), limit, plan.lease());
+            return upkeep.claim(shard, plan.chore(), limit, plan.lease());
         } catch (RuntimeException problem) {
             long nowNanos = System.nanoTime();
             restUntilNanos.put(shard, nowNanos + LEAST_REST.toNanos() + REST_FACTOR * (nowNanos - startNanos));
@@ -138,41 +155,39 @@ final class ChoreLoop implements AutoCloseable {
     }
 
     /** Giving up leaves the table waiting for the rest of its lease, which is too dear for one refusal. */
-    private void runPatiently(TableId table) {
+    private boolean runPatiently(List<TableId> tables) {
         for (int tries = 1; ; tries++) {
             try {
-                plan.job().run(table);
-                return;
+                return plan.job().run(tables);
             } catch (RequestException problem) {
                 boolean passing = problem.failure() == Failure.UNAVAILABLE || problem.failure() == Failure.UNKNOWN;
                 if (!passing || tries == TRIES || threads.isShutdown()) {
                     throw problem;
                 }
-                LOG.info("Trying again to {} table {}: {}", name, table, problem.getMessage());
+                LOG.info("Trying again to {} table {}: {}", name, tables, problem.getMessage());
                 LockSupport.parkNanos(LEAST_REST.toNanos());
             }
         }
     }
 
-    private void run(TableId table) {
+    private void run(List<TableId> tables) {
         Timer.Sample started = Timer.start(metrics);
         String outcome = "failed";
         try {
-            runPatiently(table);
-            // A busy table is often due again by now, and should not wait for the next round.
-            ask(table.shard());
+            if (runPatiently(tables)) {
+                ask(tables.getFirst().shard());
+            }
             outcome = "done";
         } catch (RequestException problem) {
             if (problem.failure() == Failure.NO_SUCH_TABLE) {
                 outcome = "done";
             } else {
-                LOG.warn("Cannot {} table {} now: {}", name, table, problem.getMessage());
+                LOG.warn("Cannot {} table {} now: {}", name, tables, problem.getMessage());
             }
         } catch (RuntimeException problem) {
-            LOG.error("Cannot {} table {}", name, table, problem);
+            LOG.error("Cannot {} table {}", name, tables, problem);
         } finally {
             started.stop(metrics.timer("tallyhouse.maintenance.turns", "chore", name, "outcome", outcome));
-            freeSlots.release();
         }
     }
 }

@@ -8,6 +8,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.ChoreLoop.Plan;
 import io.tallyhouse.worker.collection.Collector;
 import io.tallyhouse.worker.collection.Sweeper;
 import io.tallyhouse.worker.compaction.Compactor;
@@ -15,45 +16,34 @@ import io.tallyhouse.worker.parquet.ReaderProcesses;
 import io.tallyhouse.worker.parquet.Rehearsal;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs collection, sweeps and compaction in the background. Workers share the work through the catalog alone. */
+/** Runs collection, sweeps and compaction in the background. It works only on what it is offered. */
 public final class Maintenance implements AutoCloseable {
     /** Enough to keep up its pace. More would only keep tables from workers that are idle. */
-    private static final int TABLES_COLLECTED_AT_ONCE = 8;
+    private static final int COLLECTIONS_AT_ONCE = 4;
 
     private static final int TABLES_SWEPT_AT_ONCE = 16;
 
     /** A sweep lists a whole table, which can take minutes. */
     private static final int LEASES_PER_SWEEP = 5;
 
-    /** Most tables are in these two queues, for later, so a look costs a seek for each tenant. Neither is urgent. */
-    private static final int POLLS_PER_COMPACT_ROUND = 4;
+    /** Of the tables that are not crowded. Their turns are short, or end after a few seconds, well within a lease. */
+    private static final int COMPACTIONS_IN_RESERVE = 4;
 
-    private static final int POLLS_PER_SWEEP_ROUND = 8;
-    /** A catalog node tells its own worker of its shards' work, so asking only finds other nodes' backlogs. */
-    private static final int POLLS_PER_ROUND_BESIDE_CATALOG = 5;
-
-    private final List<ChoreLoop> loops;
+    private final Map<Chore, ChoreLoop> loops;
     private final ReaderProcesses readers;
 
-    private Maintenance(List<ChoreLoop> loops, ReaderProcesses readers) {
+    private Maintenance(Map<Chore, ChoreLoop> loops, ReaderProcesses readers) {
         this.readers = readers;
         this.loops = loops;
     }
 
     public static Maintenance start(
-            Catalog catalog,
-            ObjectStore store,
-            InstantSource clock,
-            boolean besideCatalog,
-            Settings settings,
-            MeterRegistry metrics) {
-        Duration poll =
-                settings.get(WorkerSettings.POLL).multipliedBy(besideCatalog ? POLLS_PER_ROUND_BESIDE_CATALOG : 1);
+            Catalog catalog, ObjectStore store, InstantSource clock, Settings settings, MeterRegistry metrics) {
         Duration lease = settings.get(WorkerSettings.LEASE);
         Pace deletes = new Pace(settings.get(WorkerSettings.COLLECTION_RATE));
         Collector collector = new Collector(catalog.upkeep(), store, deletes::await, metrics);
@@ -63,42 +53,41 @@ public final class Maintenance implements AutoCloseable {
         ReaderProcesses readers = new ReaderProcesses(crowdedThreads + otherThreads);
         Compactor compactor = new Compactor(catalog, store, readers, clock, settings, metrics);
 
-        ChoreLoop.Plan collection = new ChoreLoop.Plan(
-                Chore.COLLECT, collector::collect, TABLES_COLLECTED_AT_ONCE, poll, lease, Thread.ofVirtual());
-        ChoreLoop.Plan sweeps = new ChoreLoop.Plan(
-                Chore.SWEEP,
-                sweeper::sweep,
-                TABLES_SWEPT_AT_ONCE,
-                poll.multipliedBy(POLLS_PER_SWEEP_ROUND),
-                lease.multipliedBy(LEASES_PER_SWEEP),
-                Thread.ofVirtual());
+        ChoreLoop.Job sweep = tables -> {
+            sweeper.sweep(tables.getFirst());
+            return false;
+        };
+        ChoreLoop.Job compact = tables -> compactor.compact(tables.getFirst());
+
+        Duration sweepLease = lease.multipliedBy(LEASES_PER_SWEEP);
         // Virtual threads are not pre-empted, so a long merge on one would hold up the commits queued behind it.
-        ChoreLoop.Plan compaction = new ChoreLoop.Plan(
-                Chore.COMPACT,
-                compactor::compact,
-                otherThreads,
-                poll.multipliedBy(POLLS_PER_COMPACT_ROUND),
-                lease,
-                Thread.ofPlatform().daemon());
-        ChoreLoop.Plan crowded = new ChoreLoop.Plan(
-                Chore.COMPACT_CROWDED,
-                compactor::compact,
-                crowdedThreads,
-                poll,
-                lease,
-                Thread.ofPlatform().daemon());
-        Map<Chore, ChoreLoop> loops = Stream.of(collection, sweeps, compaction, crowded)
-                .collect(Collectors.toMap(ChoreLoop.Plan::chore, plan -> ChoreLoop.start(plan, catalog, metrics)));
-        catalog.upkeep()
-                .onDue((chore, shard) -> requireNonNull(loops.get(chore)).ask(shard));
+        Supplier<Thread.Builder> merging = () -> Thread.ofPlatform().daemon();
+        Map<Chore, ChoreLoop> loops = Stream.of(
+                        new Plan(
+                                Chore.COLLECT,
+                                collector::collect,
+                                Collector.TABLES_PER_TURN,
+                                COLLECTIONS_AT_ONCE,
+                                0,
+                                lease,
+                                Thread.ofVirtual()),
+                        new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, 0, sweepLease, Thread.ofVirtual()),
+                        new Plan(Chore.COMPACT, compact, 1, otherThreads, COMPACTIONS_IN_RESERVE, lease, merging.get()),
+                        new Plan(Chore.COMPACT_CROWDED, compact, 1, crowdedThreads, 0, lease, merging.get()))
+                .collect(Collectors.toMap(Plan::chore, plan -> ChoreLoop.start(plan, catalog.upkeep(), metrics)));
         requireNonNull(loops.get(Chore.COMPACT)).runAside(() -> Rehearsal.run(readers));
-        return new Maintenance(List.copyOf(loops.values()), readers);
+        return new Maintenance(loops, readers);
+    }
+
+    /** Has this worker claim from the shard, until it finds less than it has room for. It does not block. */
+    public void offer(Chore chore, int shard) {
+        requireNonNull(loops.get(chore)).ask(shard);
     }
 
     /** Abandons the work in hand, which is as safe as a crash. */
     @Override
     public void close() {
-        loops.forEach(ChoreLoop::close);
+        loops.values().forEach(ChoreLoop::close);
         readers.close();
     }
 }

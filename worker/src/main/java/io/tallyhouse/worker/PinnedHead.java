@@ -29,12 +29,21 @@ public final class PinnedHead implements AutoCloseable {
     private boolean handedOver;
 
     public PinnedHead(Pins pins, InstantSource clock, TableId table) {
+        this(pins, clock, table, clock.instant(), pins.pin(TableRef.byId(table), OptionalLong.empty(), lease(pins)));
+    }
+
+    /** Takes over a pin that was asked for at that time, with a {@link #lease(Pins)}. */
+    public PinnedHead(Pins pins, InstantSource clock, TableId table, Instant askedAt, Pin pin) {
         this.pins = pins;
         this.clock = clock;
         this.table = table;
-        this.lease = Comparators.min(LEASE, pins.longestLife());
-        this.renewedAt = clock.instant();
-        this.pin = pins.pin(TableRef.byId(table), OptionalLong.empty(), lease);
+        this.lease = lease(pins);
+        this.renewedAt = askedAt;
+        this.pin = pin;
+    }
+
+    public static Duration lease(Pins pins) {
+        return Comparators.min(LEASE, pins.longestLife());
     }
 
     public Snapshot snapshot() {

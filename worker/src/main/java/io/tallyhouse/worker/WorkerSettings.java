@@ -6,10 +6,6 @@ import java.util.List;
 
 /** The options of collection and compaction. */
 public final class WorkerSettings {
-    public static final Setting<Duration> POLL = Setting.millis(
-            "maintenance.poll-ms",
-            1000,
-            "How often an idle worker asks each shard for urgent work; a fifth as often on a catalog node, which tells it");
     public static final Setting<Duration> LEASE = Setting.seconds(
             "maintenance.lease-seconds", 60, "How long failed or interrupted work waits before it is offered again");
     public static final Setting<Integer> COLLECTION_RATE =
@@ -25,7 +21,7 @@ public final class WorkerSettings {
             "compaction.erase-seconds", 604_800, "The age at which a file is rewritten for even one deleted row");
 
     public static final List<Setting<?>> ALL =
-            List.of(POLL, LEASE, COLLECTION_RATE, COMPACTION_THREADS, TARGET_FILE_BYTES, QUIET, ERASE);
+            List.of(LEASE, COLLECTION_RATE, COMPACTION_THREADS, TARGET_FILE_BYTES, QUIET, ERASE);
 
     private WorkerSettings() {}
 }

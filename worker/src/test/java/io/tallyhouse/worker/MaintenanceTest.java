@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.worker.collection.Collector;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,18 +37,18 @@ class MaintenanceTest {
         worker.calls.once("before forget", () -> {
             throw new IllegalStateException("a bug");
         });
-        Settings settings = new Settings(Map.of("maintenance.poll-ms", "10", "maintenance.lease-seconds", "7200"));
+        Settings settings = new Settings(Map.of("maintenance.lease-seconds", "7200"));
 
-        try (var _ = Maintenance.start(
-                worker.catalog, worker.store, InstantSource.system(), false, settings, worker.metrics)) {
-            warehouse.memory.tidy();
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> busy.head().getTotals().getDataFiles() == 1);
+        try (var _ = start(settings)) {
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                tidyAndSurvey();
+                return busy.head().getTotals().getDataFiles() == 1;
+            });
             await().atMost(Duration.ofMinutes(1))
                     .pollInterval(Duration.ofMillis(20))
                     .untilAsserted(() -> {
                         warehouse.advance(Duration.ofHours(1));
-                        warehouse.memory.tidy();
+                        tidyAndSurvey();
                         assertThat(warehouse.store.keys()).hasSize(1);
                     });
         }
@@ -70,10 +72,43 @@ class MaintenanceTest {
             throw Failure.UNAVAILABLE.because("the store is busy");
         });
 
-        try (var _ = Maintenance.start(
-                worker.catalog, worker.store, InstantSource.system(), false, Settings.DEFAULTS, worker.metrics)) {
+        try (var _ = start(Settings.DEFAULTS)) {
+            tidyAndSurvey();
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> warehouse.store.keys().isEmpty());
         }
+    }
+
+    @Test
+    void oneOfferClearsAShardsBacklogAndNoOtherShardIsAsked() {
+        Stream.generate(() -> warehouse.createTable(Map.of())).limit(100).forEach(table -> {
+            table.append(table.writer.bytes(new byte[1], 1));
+            table.drop();
+        });
+        AtomicInteger claims = worker.calls.count("before claim");
+        AtomicInteger deletes = worker.calls.count("before deleteAll");
+
+        try (var _ = start(Settings.DEFAULTS)) {
+            tidyAndSurvey();
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> warehouse.store.keys().isEmpty());
+        }
+
+        int turns = Math.ceilDiv(100, Collector.TABLES_PER_TURN);
+        assertThat(deletes).hasValue(turns);
+        assertThat(claims).hasValueLessThanOrEqualTo(turns);
+    }
+
+    private Maintenance start(Settings settings) {
+        Maintenance maintenance =
+                Maintenance.start(worker.catalog, worker.store, InstantSource.system(), settings, worker.metrics);
+        warehouse.catalog.upkeep().onDue((chore, shard, _) -> maintenance.offer(chore, shard));
+        return maintenance;
+    }
+
+    /** As the shard's leader would. */
+    private void tidyAndSurvey() {
+        warehouse.memory.tidy();
+        var _ = warehouse.memory.census(Warehouse.SHARD);
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker;
 
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.Settings;
@@ -59,13 +60,13 @@ public final class TestWorker {
     public boolean step(Chore chore) {
         boolean any = false;
         for (int shard : catalog.shards().get()) {
-            for (TableId table : catalog.upkeep().claim(shard, chore, 100, LEASE)) {
-                any = true;
-                switch (chore) {
-                    case COLLECT -> collector.collect(table);
-                    case SWEEP -> sweeper.sweep(table);
-                    case COMPACT, COMPACT_CROWDED -> compactor.compact(table);
-                }
+            List<TableId> tables = catalog.upkeep().claim(shard, chore, 100, LEASE);
+            any |= !tables.isEmpty();
+            switch (chore) {
+                case COLLECT ->
+                    Lists.partition(tables, Collector.TABLES_PER_TURN).forEach(collector::collect);
+                case SWEEP -> tables.forEach(sweeper::sweep);
+                case COMPACT, COMPACT_CROWDED -> tables.forEach(compactor::compact);
             }
         }
         return any;

@@ -24,12 +24,12 @@ import org.slf4j.LoggerFactory;
 /** Surveys each shard that this node leads, tidies it when that is due, and publishes what it holds and owes. */
 public final class Housekeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
-    private static final Duration SURVEY_PERIOD = Duration.ofSeconds(1);
 
     private final TableShards shards;
     private final Groups groups;
     private final Pace pace;
     private final int stepRows;
+    private final Duration surveyPeriod;
     private final Map<Integer, Survey> surveys = new ConcurrentHashMap<>();
     private final Set<Integer> surveying = ConcurrentHashMap.newKeySet();
     private final Set<Integer> tidying = ConcurrentHashMap.newKeySet();
@@ -41,6 +41,7 @@ public final class Housekeeper implements AutoCloseable {
         this.groups = groups;
         this.pace = new Pace(settings.get(TableSettings.TIDY_RATE));
         this.stepRows = settings.get(TableSettings.STEP_ROWS);
+        this.surveyPeriod = settings.get(TableSettings.SURVEY_PERIOD);
         new ShardGauges(() -> List.copyOf(surveys.values())).register(metrics);
     }
 
@@ -69,7 +70,7 @@ public final class Housekeeper implements AutoCloseable {
                 Set<Integer> led = new HashSet<>(groups.ledHere());
                 led.remove(Groups.ROOT);
                 surveys.keySet().retainAll(led);
-                Duration gap = SURVEY_PERIOD.dividedBy(led.size() + 1L);
+                Duration gap = surveyPeriod.dividedBy(led.size() + 1L);
                 for (int shard : led) {
                     begin(surveying, shard, () -> survey(shard));
                     Thread.sleep(gap);
@@ -92,7 +93,7 @@ public final class Housekeeper implements AutoCloseable {
     private void tidy(int shard) {
         do {
             pace.await(stepRows);
-        } while (!threads.isShutdown() && groups.ledHere().contains(shard) && shards.tidy(shard));
+        } while (!threads.isShutdown() && groups.ledHere().contains(shard) && shards.tidyBacklog(shard));
     }
 
     /** Runs the work on a thread of its own, so that a shard which is down holds up no other, unless it is running. */

@@ -5,12 +5,14 @@ import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 import static io.tallyhouse.catalog.table.ShardClient.wholeShard;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableObjects;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.Target;
@@ -24,52 +26,66 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** Hands out the shards' due work. */
 final class ShardUpkeep implements Upkeep {
     private record Turn(int shard, Queue queue) {}
 
-    /** Tables that were due, in the order of their next steps. Going round them saves a read for each step. */
-    private record Round(List<Target> tables, int stepsLeft) {}
+    /** How a step of tidying left its shard. */
+    enum Step {
+        NONE_DUE,
+        /** What has fallen due since the round began can wait for the next survey, and share its steps. */
+        CAUGHT_UP,
+        MORE_DUE
+    }
 
-    private static final int ROUND_TABLES = 16;
+    /**
+     * Tables that were due, in the order of their next steps. Going round them saves a read for each step.
+     *
+     * @param whole no other table was due
+     */
+    private record Round(List<Target> tables, int stepsLeft, boolean whole) {}
+
+    private static final int ROUND_TABLES = 128;
     private static final int ROUND_STEPS = 32;
+    private static final int STEP_TABLES = 16;
 
     private final ShardClient shards;
     private final int stepRows;
+    private final Duration longestPin;
     private final Map<Integer, Round> rounds = new ConcurrentHashMap<>();
     private final Map<Turn, Integer> lastTenants = new ConcurrentHashMap<>();
+    private volatile DueListener listener = (_, _, _) -> {};
 
-    private volatile ObjIntConsumer<Chore> listener = (_, _) -> {};
-
-    ShardUpkeep(ShardClient shards, int stepRows) {
+    ShardUpkeep(ShardClient shards, int stepRows, Duration longestPin) {
         this.stepRows = stepRows;
         this.shards = shards;
+        this.longestPin = longestPin;
     }
 
-    /** Does one small step of the upkeep that needs no worker, and says whether there was any to do. */
-    boolean tidy(int shard) {
+    /** Does one small step of the upkeep that needs no worker. */
+    Step tidy(int shard) {
         Round round = rounds.remove(shard);
         if (round == null) {
-            round = new Round(due(shard, Queue.TIDY, ROUND_TABLES), ROUND_STEPS);
-            if (round.tables().isEmpty()) {
-                return false;
+            List<Target> due = due(shard, Queue.TIDY, ROUND_TABLES);
+            if (due.isEmpty()) {
+                return Step.NONE_DUE;
             }
-            passTurn(shard, Queue.TIDY, round.tables());
+            round = new Round(due, ROUND_STEPS, due.size() < ROUND_TABLES);
         }
         TableReply reply = shards.execute(command(wholeShard(shard))
                 .setTidy(TableCommand.Tidy.newBuilder()
-                        .addAllTables(round.tables())
+                        .addAllTables(Iterables.limit(round.tables(), STEP_TABLES))
                         .setBudget(stepRows)));
+        passTurn(shard, Queue.TIDY, reply.getTablesList());
         List<Target> left = Stream.concat(
                         round.tables().stream().skip(reply.getTablesCount()), reply.getUnfinishedList().stream())
                 .toList();
         if (!left.isEmpty() && round.stepsLeft() > 1) {
-            rounds.put(shard, new Round(left, round.stepsLeft() - 1));
+            rounds.put(shard, new Round(left, round.stepsLeft() - 1, round.whole()));
         }
-        return true;
+        return left.isEmpty() && round.whole() ? Step.CAUGHT_UP : Step.MORE_DUE;
     }
 
     /** Also tells the listener of the chores that are due. */
@@ -78,16 +94,17 @@ final class ShardUpkeep implements Upkeep {
                 .getSurvey();
         for (Survey.Backlog backlog : survey.getBacklogsList()) {
             if (backlog.getTables() > 0 && backlog.getQueue() != Queue.TIDY) {
-                listener.accept(Chore.valueOf(backlog.getQueue().name()), shard);
+                listener.due(
+                        Chore.valueOf(backlog.getQueue().name()), shard, Duration.ofMillis(backlog.getLongestWaitMs()));
             }
         }
         return survey;
     }
 
     @Override
-    public void onDue(ObjIntConsumer<Chore> listener) {
+    public void onDue(DueListener listener) {
         this.listener = listener;
-        shards.onCrowded(shard -> listener.accept(Chore.COMPACT_CROWDED, shard));
+        shards.onCrowded(shard -> listener.due(Chore.COMPACT_CROWDED, shard, Duration.ZERO));
     }
 
     @Override
@@ -107,26 +124,20 @@ final class ShardUpkeep implements Upkeep {
     }
 
     @Override
-    public List<ObjectVersion> doomed(TableId table, int limit) {
-        return shards.read(query(target(table)).setDoomed(limit)).getObjectsList().stream()
-                .map(object -> new ObjectVersion(TablePaths.key(table, object.getPath()), object.getWriteId()))
+    public List<Doomed> doomed(List<TableId> tables, int limitEach) {
+        TableQuery.Doomed.Builder wanted = TableQuery.Doomed.newBuilder().setLimitEach(limitEach);
+        tables.forEach(table -> wanted.addTables(target(table)));
+        return shards.read(query(wholeShard(tables.getFirst().shard())).setDoomed(wanted)).getDoomedList().stream()
+                .map(ShardUpkeep::decode)
                 .toList();
     }
 
     @Override
-    public void forget(TableId table, List<ObjectVersion> deleted, boolean last) {
-        // Small commands, since commits wait behind each. An empty list still ends the chore.
-        List<List<ObjectVersion>> batches =
-                deleted.isEmpty() ? List.of(deleted) : Lists.partition(deleted, Math.ceilDiv(stepRows, 2));
-        for (int index = 0; index < batches.size(); index++) {
-            List<ObjectVersion> batch = batches.get(index);
-            TableCommand.Forget.Builder forget =
-                    TableCommand.Forget.newBuilder().setLast(last && index == batches.size() - 1);
-            batch.forEach(object -> forget.addObjects(ObjectWrite.newBuilder()
-                    .setPath(TablePaths.pathOfKey(object.key()))
-                    .setWriteId(object.writeId())));
-            shards.execute(command(target(table)).setForget(forget));
-        }
+    public void forget(List<Doomed> deleted, boolean last) {
+        shards.execute(command(wholeShard(deleted.getFirst().table().shard()))
+                .setForgetInTables(TableCommand.ForgetInTables.newBuilder()
+                        .addAllTables(deleted.stream().map(ShardUpkeep::encode).toList())
+                        .setLast(last)));
     }
 
     @Override
@@ -153,12 +164,42 @@ final class ShardUpkeep implements Upkeep {
     }
 
     @Override
+    public CompactionStart beginCompaction(TableId table, Duration pinLease) {
+        TableReply reply = shards.execute(command(target(table))
+                .setBeginCompaction(TableCommand.TakePin.newBuilder()
+                        .setLeaseMs(pinLease.toMillis())
+                        .setLifeMs(longestPin.toMillis())));
+        return new CompactionStart(reply.getHead(), reply.hasPin() ? Optional.of(reply.getPin()) : Optional.empty());
+    }
+
+    @Override
     public void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {
         TableCommand.FinishCompaction.Builder finish =
                 TableCommand.FinishCompaction.newBuilder().setThroughSnapshot(throughSnapshot);
         again.ifPresent(wait -> finish.setAgainMs(wait.toMillis()));
         pin.ifPresent(finish::setPin);
         shards.execute(command(target(table)).setFinishCompaction(finish));
+    }
+
+    private static Doomed decode(TableObjects doomed) {
+        Target target = doomed.getTable();
+        TableId table = new TableId(target.getTenant(), target.getShard(), target.getSerial());
+        String prefix = table.keyPrefix();
+        return new Doomed(
+                table,
+                doomed.getObjectsList().stream()
+                        .map(object -> new ObjectVersion(prefix + object.getPath(), object.getWriteId()))
+                        .toList());
+    }
+
+    private static TableObjects encode(Doomed deleted) {
+        TableObjects.Builder table = TableObjects.newBuilder().setTable(target(deleted.table()));
+        for (ObjectVersion object : deleted.objects()) {
+            table.addObjects(ObjectWrite.newBuilder()
+                    .setPath(TablePaths.pathOfKey(object.key()))
+                    .setWriteId(object.writeId()));
+        }
+        return table.build();
     }
 
     private List<Target> due(int shard, Queue queue, int limit) {

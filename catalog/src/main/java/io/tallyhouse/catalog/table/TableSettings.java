@@ -22,7 +22,11 @@ public final class TableSettings {
     public static final Setting<Integer> STEP_ROWS =
             Setting.count("maintenance.step-rows", 64, "How many of those one step takes; commits wait behind a step");
 
-    public static final List<Setting<?>> ALL = List.of(PIN_MAX, HOLD, REQUEST_KEY, ORPHAN_GRACE, TIDY_RATE, STEP_ROWS);
+    public static final Setting<Duration> SURVEY_PERIOD = Setting.millis(
+            "maintenance.poll-ms", 1000, "How often a shard's leader looks for work that is due, and hands it out");
+
+    public static final List<Setting<?>> ALL =
+            List.of(PIN_MAX, HOLD, REQUEST_KEY, ORPHAN_GRACE, TIDY_RATE, STEP_ROWS, SURVEY_PERIOD);
 
     private TableSettings() {}
 }

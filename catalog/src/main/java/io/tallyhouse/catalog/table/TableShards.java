@@ -26,7 +26,8 @@ public final class TableShards {
     public TableShards(
             Groups groups, ShardCount shardCount, ObjectStore store, Settings settings, BooleanSupplier othersCommit) {
         this.shards = new ShardClient(groups, shardCount, settings);
-        this.upkeep = new ShardUpkeep(shards, settings.get(TableSettings.STEP_ROWS));
+        this.upkeep =
+                new ShardUpkeep(shards, settings.get(TableSettings.STEP_ROWS), settings.get(TableSettings.PIN_MAX));
         Tables tables = new ShardTables(shards);
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
         Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom(), othersCommit);
@@ -43,12 +44,17 @@ public final class TableShards {
 
     /** One small step of expiry and of the other upkeep that needs no worker. False if none was due. */
     public boolean tidy(int shard) {
-        return upkeep.tidy(shard);
+        return upkeep.tidy(shard) != ShardUpkeep.Step.NONE_DUE;
     }
 
     /** Treats the shard as rebuilt, so that no table relies on rendered files that a rebuilt store may lack. */
     public void beginEra(int shard) {
         shards.execute(ShardClient.command(ShardClient.wholeShard(shard)).setBeginEra(Nothing.getDefaultInstance()));
+    }
+
+    /** One such step. False once what was due at the start of its round is done. */
+    boolean tidyBacklog(int shard) {
+        return upkeep.tidy(shard) == ShardUpkeep.Step.MORE_DUE;
     }
 
     Survey survey(int shard) {

@@ -104,9 +104,11 @@ final class CommitCostTest {
             appendMany(last, 2);
         }
 
-        MemoryRows.Cost cost = costOf(last, () -> assertThat(memory.tidyOnce()).isFalse());
+        MemoryRows.Cost first = costOf(last, () -> assertThat(memory.tidyOnce()).isFalse());
+        MemoryRows.Cost later = costOf(last, () -> assertThat(memory.tidyOnce()).isFalse());
 
-        assertThat(cost.keysRead() + cost.seeks()).isLessThan(10);
+        assertThat(first.keysRead() + first.seeks()).as("of every queue").isLessThan(20);
+        assertThat(later.keysRead() + later.seeks()).isLessThan(3);
     }
 
     private static MemoryRows.Cost costOfCommit(EventsTable table, String name) {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.ObjIntConsumer;
 
 /**
  * The catalog's side of the chores that need the object store. Every step is safe to repeat, to run late, and to run
@@ -18,7 +17,7 @@ public interface Upkeep {
         COLLECT,
         /** {@link #raiseFence}, delete the {@link #unknownKeys} written before it, then {@link #finishSweep}. */
         SWEEP,
-        /** Merge small files, then {@link #finishCompaction}. */
+        /** {@link #beginCompaction}, merge small files, then {@link #finishCompaction}. */
         COMPACT,
         /** The same, for tables that have gained many files. They do not queue behind the others. */
         COMPACT_CROWDED
@@ -31,19 +30,53 @@ public interface Upkeep {
      */
     record Fence(long beforeMs, boolean last) {}
 
+    /** Objects that nothing needs any more. */
+    record Doomed(TableId table, List<ObjectVersion> objects) {}
+
+    /**
+     * What a turn of compaction starts from.
+     *
+     * @param pin on the head, with writes allowed for as long. Empty if the table is not live, has compaction turned off,
+     *     or has not changed since its last turn
+     */
+    record CompactionStart(Head head, Optional<Pin> pin) {}
+
+    interface DueListener {
+        /**
+         * It must not block.
+         *
+         * @param waited by the table that has been due longest
+         */
+        void due(Chore chore, int shard, Duration waited);
+    }
+
     /** Tables with the chore due, fairly across tenants. Each is offered again after the lease, unless finished. */
     List<TableId> claim(int shard, Chore chore, int limit, Duration lease);
 
     /**
-     * Tells of a shard with a chore due: at once if a commit through this node has crowded a table, and otherwise within
-     * a second if this node leads the shard. The listener must not block.
+     * Tells of a shard with a chore due: at once if a commit through this node has crowded a table, and otherwise at
+     * each survey of a shard that this node leads.
      */
-    void onDue(ObjIntConsumer<Chore> listener);
+    void onDue(DueListener listener);
 
-    List<ObjectVersion> doomed(TableId table, int limit);
+    /** For tables of one shard. Those that are gone are left out. */
+    List<Doomed> doomed(List<TableId> tables, int limitEach);
 
-    /** Drops the rows of deleted objects. The chore ends if no more are doomed; after a turn's {@code last} call it is otherwise due again. */
-    void forget(TableId table, List<ObjectVersion> deleted, boolean last);
+    default List<ObjectVersion> doomed(TableId table, int limit) {
+        return doomed(List.of(table), limit).stream()
+                .flatMap(doomed -> doomed.objects().stream())
+                .toList();
+    }
+
+    /**
+     * Drops the rows of deleted objects, for tables of one shard, in one step that commits wait behind. A table's chore
+     * ends if no more are doomed; after a turn's {@code last} call it is otherwise due again.
+     */
+    void forget(List<Doomed> deleted, boolean last);
+
+    default void forget(TableId table, List<ObjectVersion> deleted, boolean last) {
+        forget(List.of(new Doomed(table, deleted)), last);
+    }
 
     Fence raiseFence(TableId table);
 
@@ -51,6 +84,8 @@ public interface Upkeep {
     List<String> unknownKeys(TableId table, List<String> keys);
 
     void finishSweep(TableId table, Fence fence);
+
+    CompactionStart beginCompaction(TableId table, Duration pinLease);
 
     /**
      * Sets {@code Head.compacted_through}. The chore is next due after {@code again}, or when enough files arrive.

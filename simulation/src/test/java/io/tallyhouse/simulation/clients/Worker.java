@@ -1,5 +1,6 @@
 package io.tallyhouse.simulation.clients;
 
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tallyhouse.catalog.table.TableShards;
@@ -31,7 +32,7 @@ final class Worker {
         int shard = world.chance().pick(shards.catalog().shards().get());
         Upkeep upkeep = shards.catalog().upkeep();
         shards.tidy(shard);
-        upkeep.claim(shard, Upkeep.Chore.COLLECT, 4, CLAIM).forEach(collector::collect);
+        Lists.partition(upkeep.claim(shard, Upkeep.Chore.COLLECT, 4, CLAIM), 3).forEach(collector::collect);
         upkeep.claim(shard, Upkeep.Chore.SWEEP, 4, CLAIM).forEach(sweeper::sweep);
     }
 }

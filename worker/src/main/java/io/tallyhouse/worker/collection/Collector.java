@@ -5,8 +5,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.catalog.Upkeep.Doomed;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
@@ -17,10 +19,13 @@ import java.util.stream.Gatherers;
  * a crash deletes again, and a delete names one write, so a late one cannot hit a newer object of that key.
  */
 public final class Collector {
-    /** Uploads wait behind a batch in each store node's one writer. */
+    /** Uploads wait behind a batch in each store node's one writer, and commits in the shard. */
     private static final int OBJECTS_PER_BATCH = 256;
 
     private static final int BATCHES_PER_TURN = 12;
+
+    /** Each gets a batch at least. */
+    public static final int TABLES_PER_TURN = BATCHES_PER_TURN;
     /** A batch mostly waits for disks and round trips. */
     private static final int BATCHES_AT_ONCE = 4;
     /**
@@ -43,27 +48,62 @@ public final class Collector {
         this.deleted = metrics.counter("tallyhouse.collection.deleted.objects", "kind", "doomed");
     }
 
-    /** Deletes a few thousand objects at most. */
-    public void collect(TableId table) {
-        List<ObjectVersion> doomed = upkeep.doomed(table, BATCHES_PER_TURN * OBJECTS_PER_BATCH);
-        boolean oneBatch = doomed.size() <= OBJECTS_PER_BATCH;
-        Lists.partition(doomed, OBJECTS_PER_BATCH).stream()
-                .gather(Gatherers.mapConcurrent(BATCHES_AT_ONCE, batch -> delete(table, batch, oneBatch)))
+    /**
+     * Deletes a few thousand objects at most, of tables in one shard. They share batches, since a call to the store or
+     * the shard costs as much as dozens of objects. Returns whether any table may have more.
+     */
+    public boolean collect(List<TableId> tables) {
+        int limitEach = Math.max(1, BATCHES_PER_TURN / tables.size()) * OBJECTS_PER_BATCH;
+        List<Doomed> doomed = upkeep.doomed(tables, limitEach);
+        boolean split = doomed.stream().anyMatch(Collector::needsBatches);
+        batches(doomed).stream()
+                .gather(Gatherers.mapConcurrent(BATCHES_AT_ONCE, batch -> delete(batch, !split)))
                 .forEach(deleted::increment);
-        if (doomed.isEmpty() || !oneBatch) {
-            upkeep.forget(table, List.of(), true);
+        if (split) {
+            upkeep.forget(
+                    doomed.stream()
+                            .map(table -> new Doomed(table.table(), List.of()))
+                            .toList(),
+                    true);
         }
+        return doomed.stream().anyMatch(table -> table.objects().size() >= OBJECTS_PER_BATCH);
     }
 
-    private int delete(TableId table, List<ObjectVersion> batch, boolean last) {
-        pace.accept(batch.size());
+    private static boolean needsBatches(Doomed table) {
+        return table.objects().size() > OBJECTS_PER_BATCH;
+    }
+
+    /** A table's objects stay together if they can, which lets its shard forget a merge's inputs in one go. */
+    private static List<List<Doomed>> batches(List<Doomed> doomed) {
+        List<List<Doomed>> batches = new ArrayList<>();
+        int room = -1;
+        for (Doomed table : doomed) {
+            List<List<ObjectVersion>> pieces = needsBatches(table)
+                    ? Lists.partition(table.objects(), OBJECTS_PER_BATCH)
+                    : List.of(table.objects());
+            for (List<ObjectVersion> piece : pieces) {
+                if (piece.size() > room) {
+                    batches.add(new ArrayList<>());
+                    room = OBJECTS_PER_BATCH;
+                }
+                batches.getLast().add(new Doomed(table.table(), piece));
+                room -= piece.size();
+            }
+        }
+        return batches;
+    }
+
+    private int delete(List<Doomed> batch, boolean last) {
+        List<ObjectVersion> objects =
+                batch.stream().flatMap(table -> table.objects().stream()).toList();
+        pace.accept(objects.size());
         roomInStore.acquireUninterruptibly();
         try {
-            store.deleteAll(batch);
+            store.deleteAll(objects);
         } finally {
             roomInStore.release();
         }
-        upkeep.forget(table, batch, last);
-        return batch.size();
+        upkeep.forget(batch, last);
+        return objects.size();
     }
 }

@@ -12,7 +12,9 @@ import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.worker.PinnedHead;
 import io.tallyhouse.worker.WorkerSettings;
 import io.tallyhouse.worker.compaction.PartitionCompaction.Outcome;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
@@ -42,11 +44,7 @@ public final class Compactor {
 
     private static final Duration AFTER_CONFLICT = Duration.ofSeconds(2);
 
-    private record Progress(long throughSnapshot, Outcome outcome, OptionalLong pin) {
-        Progress(long throughSnapshot, Outcome outcome) {
-            this(throughSnapshot, outcome, OptionalLong.empty());
-        }
-    }
+    private record Progress(long throughSnapshot, Outcome outcome, OptionalLong pin) {}
 
     private final Job.Context context;
     private final Catalog catalog;
@@ -70,9 +68,17 @@ public final class Compactor {
         this.erasure = new Erasure(settings.get(WorkerSettings.ERASE), clock);
     }
 
-    public void compact(TableId table) {
-        Head head = catalog.tables().head(TableRef.byId(table));
-        Progress progress = turn(table, head);
+    /** Returns whether the table is due again at once. */
+    public boolean compact(TableId table) {
+        Instant askedAt = context.clock().instant();
+        Upkeep.CompactionStart start = catalog.upkeep().beginCompaction(table, PinnedHead.lease(catalog.pins()));
+        Head head = start.head();
+        Progress progress = start.pin()
+                .map(pin -> turn(table, head, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
+                .orElseGet(() -> new Progress(
+                        head.getCompactedThrough(),
+                        head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED,
+                        OptionalLong.empty()));
         boolean hasDeletes =
                 head.getState() == TableState.LIVE && head.getTotals().getDeleteFiles() > 0;
         Outcome erased = hasDeletes && erasure.isLookDue(table) ? erase(table) : Outcome.SETTLED;
@@ -83,31 +89,23 @@ public final class Compactor {
             case UNFINISHED -> Optional.of(Duration.ZERO);
         };
         catalog.upkeep().finishCompaction(table, progress.throughSnapshot(), again, progress.pin());
+        return again.filter(Duration::isZero).isPresent();
     }
 
-    private Progress turn(TableId table, Head head) {
-        if (head.getState() != TableState.LIVE) {
-            return new Progress(
-                    head.getCompactedThrough(),
-                    head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED);
-        }
-        TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
-        if (isDisabled(layout)) {
-            return new Progress(head.getCompactedThrough(), Outcome.SETTLED);
-        }
-        TouchedPartitions touched = TouchedPartitions.read(catalog.tables(), table, head);
-        boolean behind = touched.throughSnapshot() < head.getSnapshotId();
-        if (touched.lastChange().isEmpty()) {
-            return new Progress(touched.throughSnapshot(), Outcome.SETTLED);
-        }
-        try (Job job = new Job(context, table, layout)) {
-            return job.layoutMatchesSnapshot()
-                    ? compact(job, touched, behind)
-                    : new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN);
+    private Progress turn(TableId table, Head head, PinnedHead pin) {
+        try (pin) {
+            TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
+            // See Job.layoutMatchesSnapshot.
+            if (layout.definition().getVersion() != head.getDefinitionVersion()) {
+                return new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN, OptionalLong.of(pin.handOver()));
+            }
+            TouchedPartitions touched = TouchedPartitions.read(catalog.tables(), table, head);
+            return compact(new Job(context, table, layout, pin, true), touched);
         }
     }
 
-    private Progress compact(Job job, TouchedPartitions touched, boolean behind) {
+    private Progress compact(Job job, TouchedPartitions touched) {
+        boolean behind = touched.throughSnapshot() < job.snapshotId();
         long through = touched.throughSnapshot();
         Outcome overall = behind ? Outcome.UNFINISHED : Outcome.SETTLED;
         Instant turnEnds = context.clock().instant().plus(TURN);

@@ -6,17 +6,23 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.worker.PinnedHead;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
 import io.tallyhouse.worker.parquet.RowFile;
 import io.tallyhouse.worker.parquet.RowFiles;
 import io.tallyhouse.worker.parquet.UnreadableFileException;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,13 +46,21 @@ final class Job implements AutoCloseable {
     private final PinnedHead pin;
     private final RowFiles files;
     private final Set<Long> unreadableWriteIds = new HashSet<>();
+    private final Map<String, KnownUpload> uploads = new HashMap<>();
+    private boolean mayWrite;
     private boolean writing;
 
     Job(Context context, TableId table, TableLayout layout) {
+        this(context, table, layout, new PinnedHead(context.catalog().pins(), context.clock(), table), false);
+    }
+
+    /** @param mayWrite writes are already allowed for the pin's lease */
+    Job(Context context, TableId table, TableLayout layout, PinnedHead pin, boolean mayWrite) {
         this.context = context;
         this.table = table;
         this.layout = layout;
-        this.pin = new PinnedHead(context.catalog().pins(), context.clock(), table);
+        this.pin = pin;
+        this.mayWrite = mayWrite;
         this.files = new RowFiles(context.store(), table, layout, context.readers(), this::keepAlive);
     }
 
@@ -64,6 +78,10 @@ final class Job implements AutoCloseable {
 
     TableLayout layout() {
         return layout;
+    }
+
+    Snapshot snapshot() {
+        return pin.snapshot();
     }
 
     long snapshotId() {
@@ -93,16 +111,37 @@ final class Job implements AutoCloseable {
         if (Thread.currentThread().isInterrupted()) {
             throw Failure.UNAVAILABLE.because("the worker is stopping");
         }
-        if (pin.renewIfDue() && writing) {
-            allowWrites();
+        if (pin.renewIfDue()) {
+            mayWrite = false;
+            if (writing) {
+                allowWrites();
+            }
         }
     }
 
     void beginWriting() {
-        if (!writing) {
+        if (!mayWrite) {
             allowWrites();
-            writing = true;
         }
+        writing = true;
+    }
+
+    void wrote(String path, StoredObject object) {
+        uploads.put(
+                path,
+                KnownUpload.newBuilder()
+                        .setPath(path)
+                        .setWriteId(object.writeId())
+                        .setWrittenAtMs(object.writtenAtMs())
+                        .build());
+    }
+
+    /** Those of the files that this job wrote, which their commit need not look for in the store. */
+    List<KnownUpload> uploadsAmong(List<FileEntry> entries) {
+        return entries.stream()
+                .map(file -> uploads.get(file.getPath()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     boolean hasWritten() {
@@ -161,5 +200,6 @@ final class Job implements AutoCloseable {
 
     private void allowWrites() {
         catalog().commits().allowWrites(TableRef.byId(table), pin.lease());
+        mayWrite = true;
     }
 }

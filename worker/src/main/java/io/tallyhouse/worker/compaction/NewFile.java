@@ -112,9 +112,12 @@ final class NewFile {
     private FileEntry entry(ContentFile<?> written, long sequenceNumber) {
         checkState(written.recordCount() == rows, "wrote %s rows of %s", written.recordCount(), rows);
         // As it was stored: a value whose source column has been dropped does not survive decoding.
-        return FileEntries.inPartition(job.table(), job.layout(), written, partition.getPartition()).toBuilder()
-                .setDataSequenceNumber(sequenceNumber)
-                .build();
+        FileEntry entry =
+                FileEntries.inPartition(job.table(), job.layout(), written, partition.getPartition()).toBuilder()
+                        .setDataSequenceNumber(sequenceNumber)
+                        .build();
+        job.wrote(entry.getPath(), file.object());
+        return entry;
     }
 
     private PartitionSpec spec() {

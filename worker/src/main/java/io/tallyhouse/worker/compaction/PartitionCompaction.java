@@ -129,13 +129,22 @@ final class PartitionCompaction {
         return replacement.commit(job) ? Outcome.UNSETTLED : Outcome.OVERTAKEN;
     }
 
-    /** By the store's time for the newest file, since the snapshot that added it may have expired. */
     private boolean isQuiet(PartitionFiles files) {
         long newestMs = Streams.concat(files.data().stream(), files.deletes().stream())
                 .max(Comparator.comparingLong(FileEntry::getAddedSnapshot))
-                .flatMap(file -> job.context().store().stat(TablePaths.key(job.table(), file.getPath())))
-                .map(StoredObject::writtenAtMs)
+                .map(this::arrivedAtMs)
                 .orElse(0L);
         return job.context().clock().millis() - newestMs >= quietAfter.toMillis();
+    }
+
+    /** By the store's time for a file of an earlier snapshot, since that may have expired. */
+    private long arrivedAtMs(FileEntry file) {
+        return file.getAddedSnapshot() == job.snapshotId()
+                ? job.snapshot().getTimestampMs()
+                : job.context()
+                        .store()
+                        .stat(TablePaths.key(job.table(), file.getPath()))
+                        .map(StoredObject::writtenAtMs)
+                        .orElse(0L);
     }
 }

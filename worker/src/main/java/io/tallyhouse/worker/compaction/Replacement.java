@@ -24,6 +24,7 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
         Commit commit = Commit.newBuilder()
                 .setReadSnapshotId(job.snapshotId())
                 .addKeys(RequestKey.newBuilder().setKey("compaction-" + UUID.randomUUID()))
+                .addAllKnownUploads(job.uploadsAmong(add))
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.REPLACE)
                         .addAllAdd(add)

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowStoreTest {
     private static final int TABLES = 8;
+    private static final TableId TABLE = new TableId(1, 1, 1);
     private static final List<ObjectVersion> DOOMED = IntStream.rangeClosed(1, 1_000)
             .mapToObj(number -> new ObjectVersion("object" + number, number))
             .toList();
@@ -29,7 +30,8 @@ class SlowStoreTest {
     @Test
     void fewBatchesWaitInASlowStoreHoweverManyTablesHaveGarbage() {
         Upkeep upkeep = Reflection.newProxy(
-                Upkeep.class, (_, method, _) -> method.getName().equals("doomed") ? DOOMED : null);
+                Upkeep.class,
+                (_, method, _) -> method.getName().equals("doomed") ? List.of(new Upkeep.Doomed(TABLE, DOOMED)) : null);
         ObjectStore store = Reflection.newProxy(ObjectStore.class, (_, _, arguments) -> {
             mostWaiting.accumulateAndGet(waiting.incrementAndGet(), Math::max);
             Thread.sleep(Duration.ofMillis(50));
@@ -39,8 +41,7 @@ class SlowStoreTest {
         Collector collector = new Collector(upkeep, store, _ -> {}, new SimpleMeterRegistry());
 
         try (ExecutorService turns = Executors.newVirtualThreadPerTaskExecutor()) {
-            IntStream.rangeClosed(1, TABLES)
-                    .forEach(serial -> turns.execute(() -> collector.collect(new TableId(1, 1, serial))));
+            IntStream.rangeClosed(1, TABLES).forEach(_ -> turns.execute(() -> collector.collect(List.of(TABLE))));
         }
 
         assertThat(deleted).hasValue(TABLES * DOOMED.size());

@@ -119,7 +119,7 @@ class CompactionTest {
         TestTable few = warehouse.createTable(Map.of());
         TestTable slow = warehouse.createTable(Map.of());
         List<Integer> announced = new ArrayList<>();
-        warehouse.catalog.upkeep().onDue((_, shard) -> announced.add(shard));
+        warehouse.catalog.upkeep().onDue((_, shard, _) -> announced.add(shard));
         appendAtOnce(few, 5);
         warehouse.advance(Duration.ofHours(1));
         appendAtOnce(slow, 60);
@@ -318,14 +318,14 @@ class CompactionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"after pin", "after files", "after read", "before put", "before commit"})
+    @ValueSource(strings = {"after beginCompaction", "after files", "after read", "before put", "before commit"})
     void failsCleanlyIfItStallsWhileItsInputsAreReplacedAndCollected(String moment) {
         table.appendEach(0, 20);
         var stalled = worker.calls.once(moment, () -> {
             table.commit(Operation.OVERWRITE, List.of(table.writer.data(List.of(table.row(99L)))), table.dataFiles());
             warehouse.advance(Duration.ofHours(1));
             warehouse.memory.tidy();
-            warehouse.newWorker().collector.collect(table.id);
+            warehouse.newWorker().collector.collect(List.of(table.id));
         });
         try {
             worker.compactor.compact(table.id);

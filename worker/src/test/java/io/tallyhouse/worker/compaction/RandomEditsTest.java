@@ -53,7 +53,9 @@ class RandomEditsTest {
         TestWorker interrupted = warehouse.worker;
         TestWorker rival = warehouse.newWorker();
         interrupted.calls.onAny(event -> {
-            if (List.of("after pin", "before put", "before commit").contains(event) && random.nextInt(3) == 0) {
+            if (List.of("after beginCompaction", "after pin", "before put", "before commit")
+                            .contains(event)
+                    && random.nextInt(3) == 0) {
                 if (random.nextInt(6) == 0) {
                     rival.compactor.compact(table.id);
                 } else {

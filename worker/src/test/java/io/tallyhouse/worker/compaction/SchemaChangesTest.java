@@ -185,7 +185,7 @@ class SchemaChangesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"after head", "after layout", "before pin", "after pin", "before commit"})
+    @ValueSource(strings = {"before beginCompaction", "after beginCompaction", "after layout", "before commit"})
     void keepsTheValuesOfAColumnAddedAtAnyMoment(String moment) {
         TestTable table = create(ID, REGION);
         table.appendEach(0, 20);
@@ -202,7 +202,7 @@ class SchemaChangesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"after head", "before pin", "after pin", "before commit"})
+    @ValueSource(strings = {"before beginCompaction", "after beginCompaction", "after layout", "before commit"})
     void keepsADeleteOnAColumnThatIsDroppedAtAnyMoment(String moment) {
         TestTable table = create(ID, REGION);
         table.appendEach(0, 20);

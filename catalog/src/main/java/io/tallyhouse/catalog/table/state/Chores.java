@@ -3,9 +3,16 @@ package io.tallyhouse.catalog.table.state;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableObjects;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
 
 /** Lends due tables to workers, and keeps track of when compaction is worth a look. */
@@ -35,6 +42,47 @@ final class Chores {
                         .clearUncompactedSinceMs();
             case TIDY, UNRECOGNIZED -> throw Failure.INVALID.because("workers cannot claim from queue " + queue);
         }
+    }
+
+    /** Tables that are gone are left out. */
+    static TableReply.Builder doomed(TableQuery query, LogPosition now, Rows rows) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        for (Target target : query.getDoomed().getTablesList()) {
+            TableRow stored = TableView.stored(target, rows);
+            if (stored != null && TableView.exists(stored)) {
+                TableView table = new TableView(target, stored, query.getPolicy(), now, rows);
+                reply.addDoomedBuilder()
+                        .setTable(target)
+                        .addAllObjects(
+                                KnownObjects.doomed(table, query.getDoomed().getLimitEach()));
+            }
+        }
+        return reply;
+    }
+
+    static TableReply.Builder forget(TableCommand command, LogPosition now, WritableRows rows) {
+        TableCommand.ForgetInTables forget = command.getForgetInTables();
+        for (TableObjects deleted : forget.getTablesList()) {
+            TableRow stored = TableView.stored(deleted.getTable(), rows);
+            if (stored != null && TableView.exists(stored)) {
+                TableEdit table = new TableEdit(deleted.getTable(), stored, command.getPolicy(), now, rows);
+                KnownObjects.forget(table, deleted.getObjectsList(), forget.getLast());
+                table.save();
+            }
+        }
+        return TableReply.newBuilder();
+    }
+
+    /** Gives the head. If there is anything to look at, it also pins that, and allows writes for the pin's lease. */
+    static TableReply.Builder beginCompaction(TableEdit table, TableCommand.TakePin pin) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        if (table.head().getState() == TableState.LIVE
+                && !table.row.getCompactionDisabled()
+                && table.head().getSnapshotId() > table.head().getCompactedThrough()) {
+            reply.setPin(Leases.take(table, pin));
+            Sweeps.allowWrites(table, pin.getLeaseMs());
+        }
+        return reply.setHead(table.row.getHead());
     }
 
     static void finishCompaction(TableEdit table, TableCommand.FinishCompaction finish) {

@@ -1,18 +1,16 @@
 package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.catalog.table.proto.Queue;
-import io.tallyhouse.catalog.table.proto.Survey;
-import io.tallyhouse.catalog.table.proto.TableQuery;
-import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.catalog.table.proto.TableRowOrBuilder;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
-import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The shard's queues of tables with work due, so that maintenance never looks at an idle table. A key is the queue,
@@ -21,15 +19,13 @@ import java.util.List;
 public final class DueQueues {
     public static final List<Queue> QUEUES = List.copyOf(EnumSet.complementOf(EnumSet.of(Queue.UNRECOGNIZED)));
 
-    /** Counting a longer queue would cost more than it tells; the age goes on growing. */
-    private static final int MAX_COUNTED = 2_000;
-
-    private static final long BEHIND_MS = Duration.ofMinutes(1).toMillis();
     private static final long TIME_SLICE_MS = 1_000;
 
     private static final int TENANT_OFFSET = Integer.BYTES + 2;
     private static final int TIME_OFFSET = TENANT_OFFSET + Integer.BYTES;
     private static final int SERIAL_OFFSET = TIME_OFFSET + Long.BYTES;
+
+    record Entry(int tenant, long dueMs, long serial) {}
 
     private DueQueues() {}
 
@@ -70,67 +66,34 @@ public final class DueQueues {
             }
             if (from != to && to != 0) {
                 rows.put(key(queue, table, to), TableEdit.NO_VALUE);
+                DueNotices.add(rows, new DueNotices.Notice(queue, table.tenant(), to));
             }
         }
     }
 
-    static TableReply.Builder due(Rows rows, int shard, TableQuery.Due query, LogPosition now) {
-        TableReply.Builder reply = TableReply.newBuilder();
-        byte[] turn = prefix(query.getQueue()).addInt(query.getAfterTenant()).end();
-        collect(rows.scan(turn, prefix(query.getQueue()).end()), shard, query, now, reply);
-        collect(rows.scan(prefix(query.getQueue()).bytes(), turn), shard, query, now, reply);
-        return reply;
+    /** One tenant's rows, from a time on. */
+    static Rows.Cursor scan(Rows rows, Queue queue, int tenant, long fromMs) {
+        return rows.scan(
+                prefix(queue).addInt(tenant).addLong(fromMs).bytes(),
+                prefix(queue).addInt(tenant).end());
     }
 
-    private static void collect(
-            Rows.Cursor cursor, int shard, TableQuery.Due query, LogPosition now, TableReply.Builder reply) {
-        try (cursor) {
-            while (cursor.valid() && reply.getTablesCount() < query.getLimit()) {
-                byte[] key = cursor.key();
-                int tenant = Key.intAt(key, TENANT_OFFSET);
-                if (isDue(Key.longAt(key, TIME_OFFSET), now)) {
-                    reply.addTablesBuilder()
-                            .setTenant(tenant)
-                            .setShard(shard)
-                            .setSerial(Key.longAt(key, SERIAL_OFFSET));
-                    cursor.next();
-                } else {
-                    cursor.seek(prefix(query.getQueue()).addInt(tenant).end());
-                }
-            }
-        }
+    static Entry entry(Rows.Cursor cursor) {
+        byte[] key = cursor.key();
+        return new Entry(Key.intAt(key, TENANT_OFFSET), Key.longAt(key, TIME_OFFSET), Key.longAt(key, SERIAL_OFFSET));
     }
 
-    static Survey survey(Rows rows, LogPosition now) {
-        Survey.Builder survey = Survey.newBuilder().setCensus(Censuses.read(rows));
-        QUEUES.forEach(queue -> survey(rows, queue, now, survey));
-        return survey.build();
-    }
-
-    /** Looks at every tenant's oldest, however many tables it has counted. */
-    private static void survey(Rows rows, Queue queue, LogPosition now, Survey.Builder survey) {
-        Survey.Backlog.Builder backlog = Survey.Backlog.newBuilder().setQueue(queue);
+    /** It costs a seek for each tenant, and a step over every tombstone before that tenant's first row. */
+    static Map<Integer, Long> earliestByTenant(Rows rows, Queue queue) {
+        Map<Integer, Long> earliest = new HashMap<>();
         try (Rows.Cursor cursor = rows.scan(prefix(queue).bytes(), prefix(queue).end())) {
             while (cursor.valid()) {
-                int tenant = Key.intAt(cursor.key(), TENANT_OFFSET);
-                long dueMs = Key.longAt(cursor.key(), TIME_OFFSET);
-                if (isDue(dueMs, now)) {
-                    long waitMs = now.logTimeMs() - dueMs;
-                    backlog.setTables(backlog.getTables() + 1)
-                            .setLongestWaitMs(Math.max(backlog.getLongestWaitMs(), waitMs));
-                    if ((queue == Queue.TIDY || queue == Queue.COLLECT)
-                            && waitMs >= survey.getTenantWaitsMsOrDefault(tenant, BEHIND_MS)) {
-                        survey.putTenantWaitsMs(tenant, waitMs);
-                    }
-                }
-                if (isDue(dueMs, now) && backlog.getTables() < MAX_COUNTED) {
-                    cursor.next();
-                } else {
-                    cursor.seek(prefix(queue).addInt(tenant).end());
-                }
+                Entry first = entry(cursor);
+                earliest.put(first.tenant(), first.dueMs());
+                cursor.seek(prefix(queue).addInt(first.tenant()).end());
             }
         }
-        survey.addBacklogs(backlog);
+        return earliest;
     }
 
     private static byte[] key(Queue queue, TableId table, long timeMs) {

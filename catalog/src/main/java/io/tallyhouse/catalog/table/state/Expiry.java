@@ -17,6 +17,9 @@ final class Expiry {
     /** A busy table is tidied this many times in a retention period or a key's lifetime, and not at each commit. */
     private static final int BATCHES = 10;
 
+    /** A visit costs as much as a dozen snapshots, so a shorter period has fewer batches, and one at least. */
+    private static final long SHORTEST_REST_MS = Duration.ofMinutes(1).toMillis();
+
     private Expiry() {}
 
     /** A commit's share: it reads nothing, and leaves the rest to a later tidying. */
@@ -84,7 +87,8 @@ final class Expiry {
     }
 
     private static void tidyInBatch(TableEdit table, long sinceMs, long periodMs) {
-        table.tidyBy(Math.max(sinceMs + periodMs, table.now.logTimeMs() + periodMs / BATCHES));
+        long restMs = Math.max(periodMs / BATCHES, Math.min(periodMs, SHORTEST_REST_MS));
+        table.tidyBy(Math.max(sinceMs + periodMs, table.now.logTimeMs() + restMs));
     }
 
     private static long highestFloor(TableView table, Retention retention) {

@@ -28,6 +28,7 @@ final class TableCommands {
             case CHANGE_TENANT -> Tenants.change(command, now, rows);
             case CLAIM -> claim(command.getClaim());
             case TIDY -> tidy(command.getTidy());
+            case FORGET_IN_TABLES -> Chores.forget(command, now, rows);
             case BEGIN_ERA -> {
                 Rebuilds.record(Duration.ZERO, now, rows);
                 yield TableReply.newBuilder();
@@ -96,6 +97,7 @@ final class TableCommands {
             case PAUSE_WRITERS_MS -> reply.setHead(WriterPauses.set(table, command.getPauseWritersMs()));
             case RAISE_FENCE -> reply.setFence(Sweeps.raiseFence(table));
             case FINISH_SWEEP -> Sweeps.finish(table, command.getFinishSweep());
+            case BEGIN_COMPACTION -> reply = Chores.beginCompaction(table, command.getBeginCompaction());
             case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());
             // Skipping a command from a newer release would fork this replica from the others.
             default -> throw new IllegalStateException("unknown table command " + command.getCommandCase());

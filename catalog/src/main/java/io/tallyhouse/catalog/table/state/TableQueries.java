@@ -17,13 +17,15 @@ import java.util.Objects;
 /** Hands each query to the class that knows its rows. */
 final class TableQueries {
     private final FileListing listing = new FileListing();
+    private final DueIndex dueIndex = new DueIndex();
 
     TableReply.Builder answer(TableQuery query, LogPosition now, Rows rows) {
         Target target = query.getTarget();
         return switch (query.getQueryCase()) {
             case NAMING -> naming(target, now, rows);
-            case DUE -> DueQueues.due(rows, target.getShard(), query.getDue(), now);
-            case SURVEY -> TableReply.newBuilder().setSurvey(DueQueues.survey(rows, now));
+            case DUE -> dueIndex.due(rows, target.getShard(), query.getDue(), now);
+            case SURVEY -> TableReply.newBuilder().setSurvey(dueIndex.survey(rows, now));
+            case DOOMED -> Chores.doomed(query, now, rows);
             case PINS_OF_TENANT ->
                 TableReply.newBuilder().addAllListedPins(PinIndex.page(target, query.getPinsOfTenant(), rows));
             case TABLES ->
@@ -95,7 +97,6 @@ final class TableQueries {
             case HOLD -> Leases.isHeld(table, query.getHold()) ? reply.setDescription(describe(table)) : reply;
             case ALLOW_WRITES_MS ->
                 Sweeps.areWritesAllowed(table, query.getAllowWritesMs()) ? reply.setHead(table.row.getHead()) : reply;
-            case DOOMED -> reply.addAllObjects(KnownObjects.doomed(table, query.getDoomed()));
             case UNKNOWN_PATHS ->
                 reply.addAllObjects(
                         KnownObjects.unknownAmong(table, query.getUnknownPaths().getPathsList()));
