@@ -83,7 +83,18 @@ type. So `seen VARCHAR`, replaced by `seen TIMESTAMP` under `day(seen)`, left a 
 Two more faults turned up on the way. A pin from before a replacement was listed with the new schema, so the Java client read its rows as nulls. And the
 schema that keeps the types of a spec whose column was dropped was not safe from collection.
 
-## Not solved
+## A filter that skips a misnumbered file
 
-A misnumbered file's bounds are its writer's, under the wrong ids, so a filter can skip the file before any reader sees its footer. The query then omits its
-rows where a full scan fails. Only reading every footer at its commit would close that; `check` finds such files.
+Such a file's bounds are its writer's, under the wrong ids, so a filter can skip it before any reader sees its footer. The query then omits its
+rows where a full scan fails.
+
+| option | why not, or why |
+|---|---|
+| Read every footer at its commit | The only complete answer. It is a read of the store for each file, on the main job: 6.8 ms became 9.4 above. |
+| Have a query read the footers of the files that it skips | A filter would cost as much as the table is large. |
+| Read them in the background, and strip a refused file's bounds | The same read for each file, only later, and queries are wrong until then. |
+| **Keep no statistics that name an id which the table never had** | A comparison for each column, and no I/O. An honest file with a stranger's column loses its pruning, and nothing else. |
+
+That catches the way such files arise: a table that had lost a column is created anew, so the old files' highest id is above the new table's.
+**It is not solved where the ids are only in another order**, or the table has grown past them. Nothing in the commit then differs from an
+honest one, since statistics carry no names. It is the same trust that every bound gets, and `check` finds such files.

@@ -68,7 +68,7 @@ public final class FileEntries {
             entry.setSortOrderId(file.sortOrderId());
         }
         switch (file.content()) {
-            case DATA -> entry.addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
+            case DATA -> entry.addAllColumns(columns(layout, file));
             case POSITION_DELETES -> describePositionDeletes(table, (DeleteFile) file, entry);
             case EQUALITY_DELETES -> describeEqualityDeletes(layout, file, entry);
             default -> throw Failure.INVALID.because("'%s' is not a data or delete file".formatted(file.location()));
@@ -126,9 +126,19 @@ public final class FileEntries {
                     file,
                     "an equality id of a struct, list or map, or inside a list or map");
         }
-        entry.setKind(FileKind.EQUALITY_DELETES)
-                .addAllEqualityIds(ids)
-                .addAllColumns(FileMetrics.of(file, layout.measuredColumns()));
+        entry.setKind(FileKind.EQUALITY_DELETES).addAllEqualityIds(ids).addAllColumns(columns(layout, file));
+    }
+
+    /**
+     * A file with a column that the table never had may be numbered for another table. Its statistics would then be of other
+     * columns, and let a filter skip it in silence. Without them every read reaches its footer, and refuses it if so.
+     */
+    private static List<ColumnMetrics> columns(TableLayout layout, ContentFile<?> file) {
+        List<ColumnMetrics> columns = FileMetrics.of(file, layout.measuredColumns());
+        // Ingest describes its files by the schema that their commit brings.
+        int lastColumnId =
+                Math.max(layout.definition().getLastColumnId(), layout.schema().highestFieldId());
+        return FileMetrics.namesUnknownColumn(file, lastColumnId) ? List.of() : columns;
     }
 
     /** Writers see null for a dropped column in every partition, so their deletes would miss the rows that they mean. */

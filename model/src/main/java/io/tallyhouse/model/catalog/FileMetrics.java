@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Metrics;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class FileMetrics {
     /** Leaving a bound out is always safe, and keeps an entry small. This much holds a whole file path. */
     private static final int MAX_BOUND_BYTES = 1100;
+
+    /** Iceberg keeps the ids from here on for columns of its own, such as a row's position. */
+    private static final int FIRST_RESERVED_ID = Integer.MAX_VALUE - 200;
 
     private FileMetrics() {}
 
@@ -44,6 +48,20 @@ final class FileMetrics {
             }
         });
         return all;
+    }
+
+    /** Whether the file has statistics of a column that the table has never had. */
+    static boolean namesUnknownColumn(ContentFile<?> file, int lastColumnId) {
+        return namesAbove(file.valueCounts(), lastColumnId) || namesAbove(file.lowerBounds(), lastColumnId);
+    }
+
+    private static boolean namesAbove(@Nullable Map<Integer, ?> statistic, int lastColumnId) {
+        for (int fieldId : statistic == null ? Set.<Integer>of() : statistic.keySet()) {
+            if (fieldId > lastColumnId && fieldId < FIRST_RESERVED_ID) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static Metrics toIceberg(FileEntry file) {

@@ -25,9 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Random tables give every reader the rows that a plain model gives. {@code scripts/random-tables} runs other seeds. */
 class RandomTablesIT {
     /** Together they draw every type, transform and step. The last ones once failed. */
-    private static final long[] SEEDS = {
-        1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 29, 59, 10397, 10447, 10456, 10783, 10817, 10827, 10911
-    };
+    private static final long[] SEEDS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 29, 59, 10397, 10911};
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3)

@@ -2,15 +2,20 @@ package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.client.Commit;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
 import org.junit.jupiter.api.Test;
 
 /** A value never shows under another column, whatever ids its file has and whatever became of its column's name. */
@@ -156,6 +161,19 @@ class ColumnIdentityIT extends ColumnsTest {
         assertRefusedEverywhere(file, "written for another table");
         compact();
         assertThat(table("t").files().paths()).hasSize(2).contains(file.location());
+    }
+
+    @Test
+    void aFilterDoesNotSkipSuchAFileByTheBoundsOfAnotherColumn() {
+        run("CREATE TABLE t (id BIGINT, email VARCHAR, country VARCHAR)" + UNCOMPACTED);
+        Map<Integer, ByteBuffer> bounds = Map.of(3, UTF_8.encode("a@b.c"), 4, UTF_8.encode("NO"));
+        DataFile file = DataFiles.builder(table("t").spec())
+                .copy(upload("1::BIGINT AS id, 'a@b.c' AS email, 'NO' AS country", "id: 1, email: 3, country: 4"))
+                .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
+                .build();
+        table("t").commit(Commit.append(List.of(file)));
+
+        assertRefused(UNSUPPORTED, "written for another table", "FROM t WHERE country = 'NO'");
     }
 
     @Test
