@@ -160,3 +160,19 @@ def test_racing_writers_land_each_row_once(table: NativeTable) -> None:
 
     assert ids_in(table.load()) == table.ids() == list(range(20))
     assert [snapshot.sequence_number for snapshot in table.load().snapshots()] == list(range(1, 21))
+
+
+def test_blind_appends_land_at_once_beside_busy_native_writers(table: NativeTable) -> None:
+    table.load().transaction().set_properties({"commit.blind-appends.enabled": "true"}).commit_transaction()
+    stale = [table.load() for _ in range(5)]
+    table.append(0)
+
+    with ThreadPoolExecutor(16) as writers:
+        native = writers.map(table.append, range(1, 60))
+        for one, engine in enumerate(stale, 60):
+            engine.append(rows(one))
+            engine.append(rows(one + 5))
+        list(native)
+
+    assert ids_in(table.load()) == table.ids() == list(range(70))
+    assert [snapshot.sequence_number for snapshot in table.load().snapshots()] == list(range(1, 71))

@@ -6,6 +6,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.time.Duration;
@@ -35,6 +36,8 @@ final class TableProperties {
             throw Failure.TOO_LARGE.because("a table has at most 1 MB of properties and " + MAX_TAGS + " tags");
         }
         Map<String, String> properties = next.getPropertiesMap();
+        // Only the Iceberg view acts on it, but a misspelt value is refused here with the others.
+        var _ = flag(properties, Definitions.BLIND_APPENDS);
         TableOptions.Builder options = TableOptions.newBuilder()
                 .setRetention(capped(Retention.newBuilder()
                         .setMaxAgeMs(number(properties, MAX_AGE_MS, 0))

@@ -26,11 +26,14 @@ final class NewSnapshots {
     private final Listing listing;
     private final List<org.apache.iceberg.Snapshot> added;
     private final boolean removesMain;
+    private final boolean isBlind;
 
     /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
     private final long overtakenBy;
 
-    NewSnapshots(Listing listing, CommitRequest request) {
+    /** @param isBlind it is a {@link BlindAppend}, which gets its parent, number and schema when it lands */
+    NewSnapshots(Listing listing, CommitRequest request, boolean isBlind) {
+        this.isBlind = isBlind;
         this.listing = listing;
         this.added = request.updates(AddSnapshot.class).stream()
                 .map(AddSnapshot::snapshot)
@@ -66,6 +69,7 @@ final class NewSnapshots {
     boolean replacesTable() {
         return removesMain
                 || (listing.snapshotId() > 0
+                        && !isBlind
                         && !added.isEmpty()
                         && added.getFirst().parentId() == null);
     }
@@ -85,7 +89,7 @@ final class NewSnapshots {
         List<ManifestFile> parent = current;
         for (org.apache.iceberg.Snapshot snapshot : added) {
             SnapshotDraft.Builder draft = SnapshotDrafts.describing(snapshot);
-            if (snapshot.schemaId() != null) {
+            if (snapshot.schemaId() != null && !isBlind) {
                 draft.setSchemaId(schemaIds.applyAsInt(snapshot.schemaId()));
             }
             List<ManifestFile> child = diff.readList(snapshot.manifestListLocation());
@@ -142,8 +146,9 @@ final class NewSnapshots {
         Set<Long> seen = new HashSet<>();
         for (org.apache.iceberg.Snapshot snapshot : added) {
             boolean startsAfresh = snapshot.parentId() == null && seen.isEmpty();
-            if (snapshot.sequenceNumber() + overtakenBy != ++id
-                    || !(startsAfresh || parent.equals(Optional.ofNullable(snapshot.parentId())))) {
+            boolean follows = snapshot.sequenceNumber() + overtakenBy == ++id
+                    && (startsAfresh || parent.equals(Optional.ofNullable(snapshot.parentId())));
+            if (!follows && !isBlind) {
                 throw Failure.CONFLICT.because(
                         "Requirement failed: branch main has changed: the next snapshot has sequence number %d and parent %s"
                                 .formatted(id, parent.map(Object::toString).orElse("none")));

@@ -81,7 +81,8 @@ public final class TableCommitter {
         }
         try (ImportMemory.Share share = memory.new Share()) {
             Listing head = listings.of(table.id(), now);
-            Translation.Result result = new Translation(head, request, store, layouts, lists).run(share);
+            Translation.Result result = new Translation(head, request, store, layouts, lists)
+                    .run(BlindAppend.of(head, request, catalog.tables(), lists), share);
             Commit commit = result.commit();
             // A key is kept even if nothing changes, or its resend could undo a later change.
             if (commit.getSnapshotsCount() > 0

@@ -52,12 +52,14 @@ final class Translation {
         this.base = Suppliers.memoize(listing::parseDefinition);
     }
 
-    Result run(ImportMemory.Share memory) {
+    Result run(Optional<BlindAppend> blind, ImportMemory.Share memory) {
         TableId table = listing.table();
         Definition present = listing.definition();
-        request.requirements().forEach(this::require);
+        request.requirements().stream()
+                .filter(requirement -> blind.isEmpty() || !(requirement instanceof AssertRefSnapshotID))
+                .forEach(this::require);
         request.updates().forEach(update -> Unsupported.refuse(table, update));
-        NewSnapshots snapshots = new NewSnapshots(listing, request);
+        NewSnapshots snapshots = new NewSnapshots(listing, request, blind.isPresent());
         Commit.Builder commit =
                 Commit.newBuilder().setDefinitionVersion(present.getVersion()).addAllKeys(request.keys());
 
@@ -81,11 +83,11 @@ final class Translation {
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.addAllSnapshots(snapshots.read(
                     new ManifestDiff(table, layout, store, memory),
-                    currentManifests(),
+                    blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
         }
-        if (!snapshots.isEmpty() || dependsOnHead()) {
+        if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());
         }
         List<Long> expired = refs.expired(Set.copyOf(next.getTagsMap().values()));

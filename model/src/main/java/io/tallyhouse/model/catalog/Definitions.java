@@ -20,6 +20,9 @@ public final class Definitions {
     public static final Map<String, String> DEFAULT_PROPERTIES =
             Map.of(TableProperties.MANIFEST_MERGE_ENABLED, "false");
 
+    /** The table property under which an engine's append lands on whatever the head is. */
+    public static final String BLIND_APPENDS = "commit.blind-appends.enabled";
+
     /** Older schemas are listed only while a listed snapshot uses them. */
     private static final int LISTED_SCHEMAS = 20;
 
@@ -34,6 +37,11 @@ public final class Definitions {
      */
     public static int edition(DefinitionOrBuilder definition) {
         return definition.getView().hasEdition() ? definition.getView().getEdition() : 1;
+    }
+
+    public static boolean allowsBlindAppends(Definition definition) {
+        return Boolean.parseBoolean(
+                definition.getPropertiesOrDefault(BLIND_APPENDS, "false").strip());
     }
 
     public static DefinitionChange first(
