@@ -36,9 +36,9 @@ public final class IcebergService {
                 new Histories(catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
         Listings listings = new Listings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
         Renderings renderings = new Renderings(catalog, store);
-        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, cacheBytes);
+        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
-        loader = new TableLoader(catalog, listings, lists, new EncodedListings(cacheBytes));
+        loader = new TableLoader(catalog, listings, new EncodedListings(cacheBytes));
         committer = new TableCommitter(catalog, store, listings, layouts, lists, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);

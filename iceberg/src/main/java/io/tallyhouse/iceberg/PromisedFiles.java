@@ -17,12 +17,14 @@ import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.util.JsonUtil;
@@ -43,13 +45,14 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     @Override
-    public Optional<StoredObject> resolve(TableId table, String path) {
+    public Optional<FoundObject> resolve(TableId table, String path) {
         try {
             return PromisedNames.parseList(path)
                     .map(name -> manifestList(table, name))
-                    .or(() -> TableVersion.ofPath(path).map(version -> metadataFile(table, version)))
-                    .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
-                    .or(() -> renderings.store().stat(TablePaths.key(table, path)));
+                    .or(() -> PromisedNames.parseTail(path)
+                            .flatMap(name -> lists.tailManifest(
+                                    table, hold(table, name.snapshotId()).getDefinition(), path)))
+                    .or(() -> stored(table, path).map(FoundObject::stored));
         } catch (RequestException failure) {
             if (Refusals.isGone(failure)) {
                 return Optional.empty();
@@ -58,12 +61,19 @@ final class PromisedFiles implements RenderedObjects {
         }
     }
 
-    private StoredObject manifestList(TableId table, PromisedNames.ListName name) {
+    private Optional<StoredObject> stored(TableId table, String path) {
+        return TableVersion.ofPath(path)
+                .map(version -> metadataFile(table, version))
+                .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
+                .or(() -> renderings.store().stat(TablePaths.key(table, path)));
+    }
+
+    private FoundObject manifestList(TableId table, PromisedNames.ListName name) {
         TableDescription now = hold(table, name.snapshotId());
         if (name.edition() > Definitions.edition(now.getDefinition())) {
             throw Failure.NOT_FOUND.because("the table has had no edition " + name.edition());
         }
-        return lists.ofAnyAge(table, now, name.snapshotId(), name.edition()).object();
+        return lists.ofAnyAge(table, now, name.snapshotId(), name.edition()).file();
     }
 
     /** A snapshot that can get no new hold is still served while an earlier one lasts. */
@@ -96,6 +106,10 @@ final class PromisedFiles implements RenderedObjects {
     private StoredObject emptyList(TableId table) {
         long head = catalog.tables().head(TableRef.byId(table)).getSnapshotId();
         return renderings.once(
-                table, head, 0, PromisedNames.EMPTY_LIST, file -> CoreInternals.writeList(file, 0, null, 0, List.of()));
+                table,
+                head,
+                0,
+                PromisedNames.EMPTY_LIST,
+                file -> CoreInternals.writeList(file, 0, null, 0, List.of(), Map.of()));
     }
 }

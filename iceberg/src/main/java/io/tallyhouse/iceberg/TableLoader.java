@@ -4,7 +4,6 @@ import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.TableVersion;
-import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
@@ -14,50 +13,30 @@ import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Loads tables for engines. */
 public final class TableLoader {
-    /** The first rendering of a large table takes longer than clients wait. Its reader then waits at the store. */
-    private static final Duration RENDERING_WAIT = Duration.ofSeconds(2);
-
     private final Catalog catalog;
     private final Listings listings;
-    private final ManifestLists lists;
     private final EncodedListings encoded;
 
-    TableLoader(Catalog catalog, Listings listings, ManifestLists lists, EncodedListings encoded) {
+    TableLoader(Catalog catalog, Listings listings, EncodedListings encoded) {
         this.catalog = catalog;
         this.listings = listings;
-        this.lists = lists;
         this.encoded = encoded;
     }
 
-    /** Holds and renders the current snapshot. */
+    /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
     public Listing load(TableRef table) {
-        return render(table.id(), hold(table));
+        return listings.of(table.id(), hold(table));
     }
 
     private TableDescription hold(TableRef table) {
         return catalog.pins().hold(table, OptionalLong.empty());
-    }
-
-    private Listing render(TableId table, TableDescription description) {
-        long snapshotId = description.getHead().getSnapshotId();
-        if (snapshotId == 0) {
-            return listings.of(table, description);
-        }
-        CompletableFuture<Void> rendered = lists.prepare(table, description.getDefinition(), snapshotId);
-        Listing listing = listings.of(table, description);
-        rendered.completeOnTimeout(null, RENDERING_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        return listing;
     }
 
     /** The reply to a create: the table as it began, whatever has become of it before a resend. */
@@ -80,7 +59,7 @@ public final class TableLoader {
     public Listing afterCommit(TableId table, List<RequestKey> keys) {
         return Refusals.afterChange(() -> unlessGone(() -> hold(TableRef.byId(table)))
                 .filter(now -> now.getHead().getState() != TableState.DROPPED)
-                .flatMap(now -> unlessGone(() -> render(table, now)))
+                .flatMap(now -> unlessGone(() -> listings.of(table, now)))
                 .orElseGet(() -> dropped(table, keys)));
     }
 

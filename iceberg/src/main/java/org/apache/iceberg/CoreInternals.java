@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.iceberg.encryption.PlaintextEncryptionManager;
+import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +29,21 @@ public final class CoreInternals {
             long snapshotId,
             @Nullable Long parentId,
             long sequenceNumber,
-            List<ManifestFile> manifests) {
-        try (ManifestListWriter writer = ManifestLists.write(
-                2, list, PlaintextEncryptionManager.instance(), snapshotId, parentId, sequenceNumber, null)) {
-            writer.addAll(manifests);
+            List<ManifestFile> manifests,
+            Map<String, String> properties) {
+        // Iceberg's own writer of lists takes no properties.
+        V2Metadata.ManifestFileWrapper row = new V2Metadata.ManifestFileWrapper(snapshotId, sequenceNumber);
+        try (FileAppender<ManifestFile> writer = InternalData.write(FileFormat.AVRO, list)
+                .schema(V2Metadata.MANIFEST_LIST_SCHEMA)
+                .named("manifest_file")
+                .meta("snapshot-id", String.valueOf(snapshotId))
+                .meta("parent-snapshot-id", String.valueOf(parentId))
+                .meta("sequence-number", String.valueOf(sequenceNumber))
+                .meta("format-version", "2")
+                .set(properties)
+                .overwrite()
+                .build()) {
+            manifests.forEach(manifest -> writer.add(row.wrap(manifest)));
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
@@ -41,8 +52,20 @@ public final class CoreInternals {
     /** A newly written manifest, as the list of the snapshot that added it describes it. */
     public static ManifestFile committed(
             ManifestFile written, long sequenceNumber, @Nullable List<ManifestFile.PartitionFieldSummary> partitions) {
+        return described(written, written.path(), sequenceNumber, partitions);
+    }
+
+    public static ManifestFile movedTo(ManifestFile committed, String location) {
+        return described(committed, location, committed.sequenceNumber(), committed.partitions());
+    }
+
+    private static ManifestFile described(
+            ManifestFile written,
+            String location,
+            long sequenceNumber,
+            @Nullable List<ManifestFile.PartitionFieldSummary> partitions) {
         return new GenericManifestFile(
-                written.path(),
+                location,
                 written.length(),
                 written.partitionSpecId(),
                 written.content(),

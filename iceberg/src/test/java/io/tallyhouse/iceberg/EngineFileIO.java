@@ -2,12 +2,14 @@ package io.tallyhouse.iceberg;
 
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import java.util.Map;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -17,11 +19,13 @@ record EngineFileIO(RenderedObjects rendered, ObjectStore store, TableId table) 
     @Override
     public InputFile newInputFile(String location) {
         String path = location.substring(TablePaths.uri(table, "").length());
-        return path.startsWith(RenderedObjects.DIRECTORY)
-                ? new StoreInputFile(
-                        store,
-                        rendered.resolve(table, path).orElseThrow(() -> new NotFoundException("no %s", location)))
-                : new TableFileIO(store, table).newInputFile(location);
+        if (!path.startsWith(RenderedObjects.DIRECTORY)) {
+            return new TableFileIO(store, table).newInputFile(location);
+        }
+        FoundObject found = rendered.resolve(table, path).orElseThrow(() -> new NotFoundException("no %s", location));
+        return found.bytes() == null
+                ? new StoreInputFile(store, found.object())
+                : new InMemoryInputFile(location, found.bytes().toByteArray());
     }
 
     @Override

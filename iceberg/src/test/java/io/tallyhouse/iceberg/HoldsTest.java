@@ -86,6 +86,8 @@ class HoldsTest {
                 "2-1-1.metadata.json",
                 "1-9-1.metadata.json",
                 "1-1-7.metadata.json",
+                "tail-1-0-0123456789abcdef.avro",
+                "tail-2-0-0123456789abcdef.avro",
                 "x"
             })
     void aNameThatWasNeverPromisedIsAbsentAndWritesNothing(String name) {
@@ -95,16 +97,17 @@ class HoldsTest {
         assertThat(lake.rendered(table)).isEmpty();
     }
 
-    @Test
-    void nodesThatRenderAtOnceServeTheSameBytes() {
-        lake.append(table, 1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void nodesThatRenderAtOnceServeTheSameBytes(int snapshots) {
+        IntStream.range(0, snapshots).forEach(id -> lake.append(table, id));
         assertThat(IntStream.range(0, 8)
                         .boxed()
                         .gather(Gatherers.mapConcurrent(
                                 8,
                                 _ -> lake.newNode()
                                         .renderedObjects()
-                                        .resolve(table.id(), PromisedNames.list(1, 0))
+                                        .resolve(table.id(), PromisedNames.list(snapshots, 0))
                                         .orElseThrow()))
                         .distinct())
                 .hasSize(1);

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -52,7 +53,10 @@ class MixedHistoryTest {
         for (int step = 1; step <= 150; step++) {
             change();
             if (random.nextInt(4) == 0) {
-                lake.newNode().loader().load(table);
+                assertThat(lake.newNode()
+                                .renderedObjects()
+                                .resolve(table.id(), PromisedNames.list(lake.head(table), 0)))
+                        .isPresent();
             }
             if (random.nextInt(20) == 0) {
                 lake.collectAfter(random.nextBoolean() ? Duration.ofHours(30) : Duration.ofMinutes(1), table);

@@ -92,8 +92,9 @@ class RenderedBoundsTest {
     @Test
     void aManifestOfUuidPartitionsShowsNoCrossedRange() {
         create(Types.UUIDType.get(), spec -> spec.identity("v"));
-        for (long first : new long[] {0x2b, 0xd4, 1, 2, 3, 4, 5, 6, 7}) {
-            UUID key = new UUID(first << 56, 0);
+        // Enough for one stored manifest, and one file more.
+        for (long first = 0; first < 18; first++) {
+            UUID key = new UUID((first == 1 ? 0xd4 : first) << 56, 0);
             append(key, key, 2);
         }
 

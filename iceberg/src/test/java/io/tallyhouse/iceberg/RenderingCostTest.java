@@ -38,9 +38,9 @@ class RenderingCostTest {
     private final TableRef table = lake.create(Map.of());
 
     @Test
-    void aLoadAfterOneCommitWritesOneManifestAndTheList() {
+    void aReadAfterSomeCommitsWritesOneManifestAndTheList() {
         bulkLoad();
-        lake.append(table, 1);
+        IntStream.range(0, 20).forEach(id -> lake.append(table, id));
 
         List<StoredObject> written = writtenBy(() -> lake.newNode().loader().load(table));
 
@@ -62,10 +62,10 @@ class RenderingCostTest {
     }
 
     @Test
-    void manifestsStayFewWhenEverySnapshotIsLoaded() {
+    void manifestsStayFewWhenEverySnapshotIsRead() {
         for (int id = 0; id < 600; id++) {
             lake.append(table, id);
-            lake.node.loader().load(table);
+            renderHead(lake.node);
         }
         Table engine = lake.engine(table);
         assertThat(engine.currentSnapshot().allManifests(engine.io())).hasSizeLessThan(16);
@@ -170,7 +170,7 @@ class RenderingCostTest {
     }
 
     @Test
-    void loadsDuringALongRenderingBuildOnIt() {
+    void readsDuringALongRenderingBuildOnIt() {
         lake.commit(
                 table,
                 Operation.APPEND,
@@ -178,8 +178,7 @@ class RenderingCostTest {
                         .mapToObj(id -> lake.dataFile(table, id))
                         .toList(),
                 List.of());
-        CompletableFuture<?> first =
-                CompletableFuture.runAsync(() -> lake.node.loader().load(table));
+        CompletableFuture<?> first = CompletableFuture.runAsync(() -> renderHead(lake.node));
         await().pollInterval(Duration.ofMillis(1))
                 .until(() -> !lake.rendered(table).isEmpty());
         lake.append(table, 1);

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.commit;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
@@ -7,13 +8,16 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.TableFileIO;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
@@ -21,6 +25,7 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
 
 /**
@@ -37,11 +42,19 @@ final class ManifestDiff {
     private final TableId table;
     private final TableLayout layout;
     private final TableFileIO io;
+    private final Function<String, Optional<FoundObject>> tails;
     private final ImportMemory.Share memory;
     private final UntrustedAvro avro;
     private int manifestsRead;
 
-    ManifestDiff(TableId table, TableLayout layout, ObjectStore store, ImportMemory.Share memory) {
+    /** @param tails the manifests that we have shown without storing them, by path */
+    ManifestDiff(
+            TableId table,
+            TableLayout layout,
+            ObjectStore store,
+            Function<String, Optional<FoundObject>> tails,
+            ImportMemory.Share memory) {
+        this.tails = tails;
         this.table = table;
         this.layout = layout;
         this.io = new TableFileIO(store, table);
@@ -126,6 +139,12 @@ final class ManifestDiff {
 
     private InputFile open(String location) {
         InputFile file = io.newInputFile(location);
+        Optional<ByteString> unstored = tails.apply(
+                        location.substring(TablePaths.uri(table, "").length()))
+                .map(FoundObject::bytes);
+        if (unstored.isPresent()) {
+            return new InMemoryInputFile(location, unstored.get().toByteArray());
+        }
         if (!file.exists()) {
             throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));
         }

@@ -90,7 +90,7 @@ public final class TableCommitter {
                     || commit.getRaiseFloorTo() > 0
                     || commit.getKeysCount() > 0) {
                 holdForCleanUp(table.id(), result.expired());
-                lists.commitAndRender(table, head, commit);
+                lists.commit(table, head, commit);
             }
         }
     }

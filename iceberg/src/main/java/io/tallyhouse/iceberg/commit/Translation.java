@@ -82,7 +82,7 @@ final class Translation {
             edit.ifPresent(DefinitionEdit::requireClientsSpecIds);
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.addAllSnapshots(snapshots.read(
-                    new ManifestDiff(table, layout, store, memory),
+                    new ManifestDiff(table, layout, store, path -> lists.tailManifest(table, present, path), memory),
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));

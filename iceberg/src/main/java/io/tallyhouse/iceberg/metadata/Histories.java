@@ -80,6 +80,16 @@ public final class Histories {
         return history;
     }
 
+    /** Asks the catalog unless a load has lately listed the snapshot. */
+    public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
+        Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
+        return Objects.requireNonNullElse(cache.getIfPresent(key), NONE).line().reversed().stream()
+                .takeWhile(snapshot -> snapshot.id() >= snapshotId)
+                .filter(snapshot -> snapshot.id() == snapshotId)
+                .findFirst()
+                .orElseGet(() -> fetch(key, snapshotId));
+    }
+
     private List<ListedSnapshot> line(Key key, IdLine ids, History known, long first, long last) {
         List<ListedSnapshot> line = new ArrayList<>();
         if (known.floor() <= first) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
@@ -65,6 +66,18 @@ public final class Layouts {
         String json = parts.get(TableEra.of(table, layout.definition()), DefinitionPart.Kind.SCHEMA, List.of(schemaId))
                 .get(schemaId);
         return json == null ? layout.schema() : SchemaParser.fromJson(json);
+    }
+
+    /** The layout that the table had under one of its schemas, with at least these specs, which that schema must fit. */
+    public TableLayout asOf(TableId table, Definition definition, int schemaId, Set<Integer> specIds) {
+        TableLayout present = of(table, definition);
+        if (schemaId == definition.getCurrentSchemaId()) {
+            return present;
+        }
+        Schema then = schema(table, present, schemaId);
+        Map<Integer, PartitionSpec> specs = Maps.toMap(
+                specIds, id -> CoreInternals.bindUnchecked(present.spec(id).toUnbound(), then));
+        return new TableLayout(definition, then, specs, TableLayout.measuredColumns(then));
     }
 
     /** The layout that a change would give. */

@@ -21,7 +21,7 @@ public record ListedSnapshot(
         long id, long shownId, @Nullable Long shownParentId, long timestampMs, int schemaId, SerializedString fields) {
     private static final int OVERHEAD_BYTES = 160;
 
-    static ListedSnapshot of(TableId table, Snapshot snapshot, int edition) {
+    public static ListedSnapshot of(TableId table, Snapshot snapshot, int edition) {
         return of(table, snapshot, PromisedNames.list(snapshot.getId(), edition));
     }
 

@@ -3,75 +3,69 @@ package io.tallyhouse.iceberg.render;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
-import io.tallyhouse.iceberg.metadata.TableEra;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
-import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.IdLine;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.StoredObject;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.iceberg.CoreInternals;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.apache.iceberg.ManifestFile;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
 public final class ManifestLists {
-    private static final Logger LOG = LoggerFactory.getLogger(ManifestLists.class);
     private static final int LARGE_RENDERINGS = 4;
     private static final int ANCHOR_DISTANCE = 16;
 
-    private record Key(TableEra era, int edition, long snapshotId) {}
-
-    /** The lists of one edition of a table, each of which may build on an earlier one. */
-    private record Series(TableId table, Definition definition, int edition) {
-        Series(TableId table, Definition definition) {
-            this(table, definition, Definitions.edition(definition));
-        }
-
-        /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own too. */
-        String noteName() {
-            long era = IdLine.of(definition).lastSkipped();
-            return "list" + (era == 0 ? "" : "-" + era) + (edition == 0 ? "" : "." + edition);
-        }
-
-        Key key(long snapshotId) {
-            return new Key(TableEra.of(table, definition), edition, snapshotId);
-        }
-    }
+    private static final int NOTES = 4096;
 
     private final Catalog catalog;
     private final Renderings renderings;
     private final Layouts layouts;
-    private final Cache<Key, ManifestList> cache;
+    private final Histories histories;
+    private final Tails tails;
+    private final Cache<Series.Key, ManifestList> cache;
+
+    /** Those that engines' commits brought, whose lists the engines are about to read. */
+    private final Cache<Series.Key, Rendering> notes =
+            Caffeine.newBuilder().maximumSize(NOTES).build();
+
     private final Cache<TableId, Lock> turns =
             Caffeine.newBuilder().weakValues().build();
     private final Semaphore largeRenderings = new Semaphore(LARGE_RENDERINGS, true);
 
-    public ManifestLists(Catalog catalog, Renderings renderings, Layouts layouts, long cacheBytes) {
+    public ManifestLists(
+            Catalog catalog, Renderings renderings, Layouts layouts, Histories histories, long cacheBytes) {
         this.catalog = catalog;
         this.renderings = renderings;
         this.layouts = layouts;
+        this.histories = histories;
+        this.tails = new Tails(catalog.tables(), layouts);
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
-                .weigher((Key _, ManifestList list) -> list.weightBytes())
+                .weigher((Series.Key _, ManifestList list) -> list.weightBytes())
                 .build();
     }
 
@@ -79,16 +73,14 @@ public final class ManifestLists {
         return of(new Series(table, definition), snapshotId);
     }
 
-    /** The rendering goes on even if the caller stops waiting. One that fails is tried again when the list is read. */
-    public CompletableFuture<Void> prepare(TableId table, Definition definition, long snapshotId) {
-        if (cached(new Series(table, definition), snapshotId).isPresent()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return CompletableFuture.runAsync(() -> of(table, definition, snapshotId), Thread::startVirtualThread)
-                .exceptionally(failure -> {
-                    LOG.warn("Snapshot {} of table {} was not rendered", snapshotId, table, failure);
-                    return null;
-                });
+    /** Empty unless the path names a manifest of a tail. */
+    public Optional<FoundObject> tailManifest(TableId table, Definition definition, String path) {
+        return PromisedNames.parseTail(path).flatMap(name -> {
+            Series series = new Series(table, definition, name.edition());
+            return cached(series, name.snapshotId())
+                    .or(() -> openIfOf(series, name.snapshotId(), latest(series, name.snapshotId())))
+                    .flatMap(list -> list.tailManifest(path));
+        });
     }
 
     /**
@@ -116,18 +108,16 @@ public final class ManifestLists {
         return of(series, snapshotId);
     }
 
-    /**
-     * Lands an engine's commit on this head. The engine reads the new list at once, so a small append is rendered first,
-     * from the commit itself, and one log entry records both.
-     */
-    public void commitAndRender(TableRef table, Listing head, Commit commit) {
-        Optional<DraftList> draft =
-                PendingAppend.of(commit, head.lastSequenceNumber() + 1).flatMap(append -> renderAhead(head, append));
-        Commit.Builder withList = commit.toBuilder();
-        draft.map(DraftList::note).ifPresent(withList::addRenderings);
-        // If an earlier copy of the request landed, the snapshot has that copy's list.
-        if (catalog.commits().commit(table, withList.build()).getKnownKeysCount() == 0) {
-            draft.ifPresent(landed -> remember(new Series(table.id(), head.definition()), landed.list()));
+    /** Lands an engine's commit. The engine reads the new list at once, so the same log entry notes a small append's tail. */
+    public void commit(TableRef table, Listing head, Commit commit) {
+        Series series = new Series(table.id(), head.definition());
+        Optional<RenderingDraft> note = noteAhead(series, head, commit);
+        Commit.Builder withNote = commit.toBuilder().setHoldsHead(commit.getSnapshotsCount() > 0);
+        note.ifPresent(withNote::addRenderings);
+        // If an earlier copy of the request landed, the snapshot has that copy's note.
+        if (catalog.commits().commit(table, withNote.build()).getKnownKeysCount() == 0) {
+            note.map(RenderingDraft::getRendering)
+                    .ifPresent(landed -> notes.put(series.key(landed.getSnapshotId()), landed));
         }
     }
 
@@ -152,11 +142,11 @@ public final class ManifestLists {
                 .ifPresent(now -> of(new Series(series.table(), now.getDefinition(), series.edition()), snapshotId));
     }
 
-    /** A table's renderings take turns, or every load during a long first one would start another from scratch. */
+    /** A table's renderings take turns, or every read during a long first one would start another from scratch. */
     private ManifestList find(Series series, long snapshotId) {
         Lock turn = turns.get(series.table(), _ -> new ReentrantLock(true));
         if (!turn.tryLock()) {
-            Optional<ManifestList> done = readIfOf(series, snapshotId, latest(series, snapshotId));
+            Optional<ManifestList> done = openIfOf(series, snapshotId, latest(series, snapshotId));
             if (done.isPresent()) {
                 return done.get();
             }
@@ -165,8 +155,7 @@ public final class ManifestLists {
         try {
             return cached(series, snapshotId).orElseGet(() -> {
                 Optional<Rendering> latest = latest(series, snapshotId);
-                return readIfOf(series, snapshotId, latest)
-                        .orElseGet(() -> remember(series, renderFrom(series, snapshotId, latest)));
+                return openIfOf(series, snapshotId, latest).orElseGet(() -> renderFrom(series, snapshotId, latest));
             });
         } finally {
             turn.unlock();
@@ -174,12 +163,35 @@ public final class ManifestLists {
     }
 
     private Optional<Rendering> latest(Series series, long snapshotId) {
-        return catalog.tables().latestRendering(series.table(), series.noteName(), snapshotId);
+        return Optional.ofNullable(notes.asMap().remove(series.key(snapshotId)))
+                .or(() -> catalog.tables().latestRendering(series.table(), series.noteName(), snapshotId));
     }
 
-    private Optional<ManifestList> readIfOf(Series series, long snapshotId, Optional<Rendering> latest) {
-        return latest.filter(rendering -> rendering.getSnapshotId() == snapshotId)
-                .map(rendering -> remember(series, read(snapshotId, Renderings.object(series.table(), rendering))));
+    private Optional<ManifestList> openIfOf(Series series, long snapshotId, Optional<Rendering> latest) {
+        return latest.filter(note -> note.getSnapshotId() == snapshotId).map(note -> open(series, note));
+    }
+
+    private ManifestList open(Series series, Rendering note) {
+        Optional<ManifestList> stored = stored(series, note);
+        if (!note.getView().hasTailAfter()) {
+            return stored.orElseThrow();
+        }
+        ListedSnapshot snapshot = histories.snapshot(series.table(), series.definition(), note.getSnapshotId());
+        return remember(series, tails.render(series, snapshot, stored, tails.read(series, note)));
+    }
+
+    /** The note's own list, or that which its tail continues. */
+    private Optional<ManifestList> stored(Series series, Rendering note) {
+        long snapshotId = note.getView().hasTailAfter() ? note.getView().getTailAfter() : note.getSnapshotId();
+        if (snapshotId == 0) {
+            return Optional.empty();
+        }
+        return cached(series, snapshotId).or(() -> {
+            StoredObject list = Renderings.object(series.table(), note);
+            List<ManifestFile> manifests = CoreInternals.readList(new StoreInputFile(renderings.store(), list));
+            return Optional.of(
+                    remember(series, new ManifestList(snapshotId, FoundObject.stored(list), manifests, null)));
+        });
     }
 
     private ManifestList remember(Series series, ManifestList list) {
@@ -190,11 +202,7 @@ public final class ManifestLists {
     private ManifestList renderFrom(Series series, long snapshotId, Optional<Rendering> latest) {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
-            return render(
-                    series,
-                    snapshot,
-                    latest.map(base -> cached(series, base.getSnapshotId())
-                            .orElseGet(() -> read(base.getSnapshotId(), Renderings.object(series.table(), base)))));
+            return render(series, snapshot, latest.flatMap(note -> stored(series, note)));
         } catch (RequestException failure) {
             boolean baseWentAway = Refusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
@@ -204,54 +212,50 @@ public final class ManifestLists {
         }
     }
 
+    /** Of two nodes that render at once, the first to be noted wins. */
     private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
+        DraftList draft = tails.find(series, snapshot, base)
+                .map(tail -> new DraftList(
+                        tails.render(series, ListedSnapshot.of(series.table(), snapshot, series.edition()), base, tail),
+                        Tails.note(series, snapshot.getId(), base, tail.size())))
+                .orElseGet(() -> store(series, snapshot, base));
+        Rendering winner = catalog.commits().recordRendering(series.table(), draft.note());
+        return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
+    }
+
+    private DraftList store(Series series, Snapshot snapshot, Optional<ManifestList> base) {
         DraftList draft;
         Rendition rendition = rendition(series, snapshot);
         try {
-            draft = draft(series, rendition, snapshot, base);
+            draft = store(series, rendition, snapshot, base);
         } catch (Rendition.TooNarrowException _) {
-            draft = draft(series, rendition.wide(), snapshot, base);
+            draft = store(series, rendition.wide(), snapshot, base);
         }
         // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
-        long files = draft.list().manifests().stream().mapToLong(Run::liveFiles).sum();
-        if (files != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
+        if (draft.list().liveFiles()
+                != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
             throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
         }
-        StoredObject winner = renderings.record(series.table(), draft.note());
-        return winner.equals(draft.list().object()) ? draft.list() : read(snapshot.getId(), winner);
+        return draft;
     }
 
-    private DraftList draft(Series series, Rendition rendition, Snapshot snapshot, Optional<ManifestList> base) {
-        try (StoredChanges changes = new StoredChanges(catalog.tables(), series.table(), largeRenderings)) {
+    private DraftList store(Series series, Rendition rendition, Snapshot snapshot, Optional<ManifestList> base) {
+        try (Changes changes = new Changes(catalog.tables(), series.table(), largeRenderings)) {
             return new SnapshotRenderer(renderings, series.table(), rendition, snapshot, changes)
                     .render(base, series.noteName());
         }
     }
 
-    /** A commit does not need its rendering, which a load can make later. */
-    private Optional<DraftList> renderAhead(Listing head, PendingAppend append) {
-        Series series = new Series(head.table(), head.definition());
-        Optional<ListedSnapshot> parent = head.snapshot(head.snapshotId());
-        Snapshot snapshot = append.snapshot(
-                head.snapshotId(),
-                parent.map(ListedSnapshot::shownId).orElse(0L),
-                head.definition().getCurrentSchemaId());
-        try {
-            Rendition rendition = rendition(series, snapshot);
-            Optional<ManifestList> base = parent.map(earlier -> of(series, earlier.id()));
-            // The commit tells only what it adds, so there is no starting afresh.
-            return base.stream().allMatch(rendition::canBuildOn)
-                    ? Optional.of(new SnapshotRenderer(renderings, head.table(), rendition, snapshot, append)
-                            .render(base, series.noteName()))
-                    : Optional.empty();
-        } catch (RequestException | Rendition.TooNarrowException failure) {
-            LOG.warn(
-                    "Snapshot {} of table {} was not rendered with its commit",
-                    snapshot.getId(),
-                    head.table(),
-                    failure);
+    private Optional<RenderingDraft> noteAhead(Series series, Listing head, Commit commit) {
+        if (commit.getSnapshotsCount() != 1
+                || !commit.hasBaseSnapshotId()
+                || commit.hasDefinitionChange()
+                || commit.getSnapshots(0).getOperation() != Operation.APPEND) {
             return Optional.empty();
         }
+        Optional<ManifestList> parent =
+                head.snapshotId() == 0 ? Optional.empty() : Optional.of(of(series, head.snapshotId()));
+        return tails.noteAhead(series, parent, commit.getSnapshots(0), head.lastSequenceNumber() + 1);
     }
 
     private Rendition rendition(Series series, Snapshot snapshot) {
@@ -261,9 +265,5 @@ public final class ManifestLists {
 
     private Optional<ManifestList> cached(Series series, long snapshotId) {
         return Optional.ofNullable(cache.getIfPresent(series.key(snapshotId)));
-    }
-
-    private ManifestList read(long snapshotId, StoredObject list) {
-        return new ManifestList(snapshotId, list, CoreInternals.readList(new StoreInputFile(renderings.store(), list)));
     }
 }

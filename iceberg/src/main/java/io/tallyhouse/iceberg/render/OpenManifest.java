@@ -28,27 +28,35 @@ final class OpenManifest<F extends ContentFile<F>> {
 
     private final Class<F> fileType;
     private final ManifestWriter<F> writer;
+    private final Rendition rendition;
     private int files;
 
-    private OpenManifest(Class<F> fileType, ManifestWriter<F> writer) {
+    private OpenManifest(Class<F> fileType, ManifestWriter<F> writer, Rendition rendition) {
         this.fileType = fileType;
         this.writer = writer;
+        this.rendition = rendition;
     }
 
-    static OpenManifest<?> of(ManifestContent content, PartitionSpec shown, OutputFile output, long shownId) {
-        PartitionSpec spec = withoutFixed(shown);
-        return content == ManifestContent.DATA
-                ? new OpenManifest<>(DataFile.class, ManifestFiles.write(2, spec, output, shownId))
-                : new OpenManifest<>(DeleteFile.class, ManifestFiles.writeDeleteManifest(2, spec, output, shownId));
+    static OpenManifest<?> of(
+            Shelf shelf, Rendition rendition, OutputFile output, long shownId, Map<String, String> properties) {
+        PartitionSpec spec = withoutFixed(rendition.spec(shelf.specId()));
+        return shelf.content() == ManifestContent.DATA
+                ? new OpenManifest<>(
+                        DataFile.class, ManifestFiles.write(2, spec, output, shownId, properties), rendition)
+                : new OpenManifest<>(
+                        DeleteFile.class,
+                        ManifestFiles.writeDeleteManifest(2, spec, output, shownId, properties),
+                        rendition);
     }
 
-    void added(ContentFile<?> file, FileEntry entry) {
-        writer.add(counted(file), entry.getDataSequenceNumber());
-    }
-
-    void existing(ContentFile<?> file, FileEntry entry) {
-        long addedBy = SnapshotIds.shown(entry.getAddedSnapshot(), entry.getAddedAlias());
-        writer.existing(counted(file), addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+    void live(FileEntry entry, long snapshotId) {
+        F file = counted(rendition.file(entry));
+        if (entry.getAddedSnapshot() == snapshotId) {
+            writer.add(file, entry.getDataSequenceNumber());
+        } else {
+            long addedBy = SnapshotIds.shown(entry.getAddedSnapshot(), entry.getAddedAlias());
+            writer.existing(file, addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+        }
     }
 
     void existing(LiveEntry entry) {
@@ -56,15 +64,15 @@ final class OpenManifest<F extends ContentFile<F>> {
         writer.existing(counted(file), entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber());
     }
 
-    void deleted(ContentFile<?> file, FileEntry entry) {
-        writer.delete(counted(file), entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+    void deleted(FileEntry entry) {
+        writer.delete(counted(rendition.file(entry)), entry.getDataSequenceNumber(), entry.getAddedSnapshot());
     }
 
     boolean isFull() {
         return files >= MAX_FILES || writer.length() >= 2 * Tiers.FULL_BYTES;
     }
 
-    ManifestFile finish(long snapshotId, Rendition rendition) {
+    ManifestFile finish(long snapshotId) {
         try {
             writer.close();
         } catch (IOException problem) {

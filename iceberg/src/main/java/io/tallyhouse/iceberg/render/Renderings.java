@@ -43,7 +43,7 @@ public record Renderings(Catalog catalog, ObjectStore store) {
                     RenderingDraft.Builder draft =
                             draft(snapshotId, promisedPath, file.object(), List.of(), List.of()).toBuilder();
                     draft.getRenderingBuilder().setDefinitionVersion(definitionVersion);
-                    return record(table, draft.build());
+                    return object(table, catalog.commits().recordRendering(table, draft.build()));
                 });
     }
 
@@ -52,26 +52,26 @@ public record Renderings(Catalog catalog, ObjectStore store) {
         return new TableFileIO(store, table).newOutputFile(TablePaths.uri(table, path));
     }
 
-    /** Returns the file of whichever rendering was recorded first. */
-    StoredObject record(TableId table, RenderingDraft draft) {
-        return object(table, catalog.commits().recordRendering(table, draft));
-    }
-
     static RenderingDraft draft(
             long snapshotId, String name, StoredObject file, List<StoredObject> parts, List<String> reusedPaths) {
         return RenderingDraft.newBuilder()
                 .setRendering(Rendering.newBuilder()
                         .setSnapshotId(snapshotId)
                         .setName(name)
-                        .setView(RenderingView.newBuilder()
-                                .setPath(TablePaths.pathOfKey(file.key()))
-                                .setWriteId(file.writeId())
-                                .setSizeBytes(file.size())
-                                .setWrittenAtMs(file.writtenAtMs())
-                                .setCrc32C(file.crc32c())))
+                        .setView(view(file)))
                 .addNewObjects(metadataObject(file))
                 .addAllNewObjects(Lists.transform(parts, Renderings::metadataObject))
                 .addAllReusedPaths(reusedPaths)
+                .build();
+    }
+
+    static RenderingView view(StoredObject file) {
+        return RenderingView.newBuilder()
+                .setPath(TablePaths.pathOfKey(file.key()))
+                .setWriteId(file.writeId())
+                .setSizeBytes(file.size())
+                .setWrittenAtMs(file.writtenAtMs())
+                .setCrc32C(file.crc32c())
                 .build();
     }
 

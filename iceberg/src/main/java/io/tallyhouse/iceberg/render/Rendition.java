@@ -78,7 +78,15 @@ final class Rendition {
     }
 
     boolean canBuildOn(ManifestList base) {
-        Matcher name = LIST_NAME.matcher(base.object().key());
+        return hasMark(base, mark);
+    }
+
+    static boolean hasPresentTypes(ManifestList stored) {
+        return hasMark(stored, "");
+    }
+
+    private static boolean hasMark(ManifestList stored, String mark) {
+        Matcher name = LIST_NAME.matcher(stored.file().object().key());
         return name.find() && mark.equals(name.group(1) == null ? "" : name.group(1));
     }
 

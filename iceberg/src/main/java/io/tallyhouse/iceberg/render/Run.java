@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -28,6 +30,11 @@ record Run(ManifestFile manifest, Position start, Set<String> removedPaths) {
 
     static String namePrefix(Position start) {
         return "m-" + start.snapshotId() + "-" + start.ordinal();
+    }
+
+    /** In the table's location. */
+    static String path(TableId table, ManifestFile manifest) {
+        return manifest.path().substring(TablePaths.uri(table, "").length());
     }
 
     static int liveFiles(ManifestFile manifest) {

@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import java.io.IOException;
@@ -24,7 +25,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
-import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -32,7 +32,7 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
 /**
- * Renders one snapshot from an earlier one's manifests and the changes since.
+ * Renders and stores one snapshot, from an earlier one's stored manifests and the changes since.
  *
  * <p>Only the rendering of the snapshot that added a file marks it as added, and only one rendering of a snapshot is
  * kept. So an incremental read meets each file once, in whatever order snapshots were rendered.
@@ -70,21 +70,26 @@ final class SnapshotRenderer {
                 ? base.get().snapshotId()
                 : 0;
         writeAdditions(baseId);
-        if (continues && removesFiles()) {
+        if (continues && removesFiles(snapshot)) {
             changes.forEach(
                     ChangeScan.Direction.REMOVED,
                     snapshot.getId() - 1,
                     snapshot.getId(),
-                    entry -> openFor(entry).deleted(rendition.file(withoutDeletedValues(entry)), entry));
+                    entry -> openFor(entry).deleted(withoutDeletedValues(entry)));
             finishOpen();
         }
         // Newest first, as Iceberg's writers order them.
         List<ManifestFile> listed = List.copyOf(manifests.reversed());
         StoreOutputFile list = renderings.newFile(table, rendition.listPrefix(snapshot.getId()), ".avro");
         CoreInternals.writeList(
-                list, SnapshotIds.shown(snapshot), SnapshotIds.shownParent(snapshot), snapshot.getId(), listed);
+                list,
+                SnapshotIds.shown(snapshot),
+                SnapshotIds.shownParent(snapshot),
+                snapshot.getId(),
+                listed,
+                Map.of());
         return new DraftList(
-                new ManifestList(snapshot.getId(), list.object(), listed),
+                new ManifestList(snapshot.getId(), FoundObject.stored(list.object()), listed, null),
                 Renderings.draft(snapshot.getId(), noteName, list.object(), uploads.await(), reusedPaths));
     }
 
@@ -106,7 +111,7 @@ final class SnapshotRenderer {
                         .put(run.start(), run);
             }
         }
-        boolean nothingRemoved = base.snapshotId() == snapshot.getId() - 1 && !removesFiles();
+        boolean nothingRemoved = base.snapshotId() == snapshot.getId() - 1 && !removesFiles(snapshot);
         if (!nothingRemoved
                 && !changes.visit(
                         ChangeScan.Direction.REMOVED,
@@ -131,8 +136,7 @@ final class SnapshotRenderer {
         Run first = runs.getFirst();
         if (runs.size() == 1 && first.removedPaths().isEmpty()) {
             manifests.add(first.manifest());
-            reusedPaths.add(
-                    first.manifest().path().substring(TablePaths.uri(table, "").length()));
+            reusedPaths.add(Run.path(table, first.manifest()));
             return;
         }
         Shelf shelf = Shelf.of(first.manifest());
@@ -163,20 +167,18 @@ final class SnapshotRenderer {
 
     private void writeAdditions(long baseId) {
         changes.forEach(ChangeScan.Direction.ADDED, baseId, snapshot.getId(), entry -> {
-            if (entry.getRemovedSnapshot() != 0 && entry.getRemovedSnapshot() <= snapshot.getId()) {
-                return;
-            }
-            ContentFile<?> file = rendition.file(entry);
-            if (entry.getAddedSnapshot() == snapshot.getId()) {
-                openFor(entry).added(file, entry);
-            } else {
-                openFor(entry).existing(file, entry);
+            if (isLive(entry, snapshot.getId())) {
+                openFor(entry).live(entry, snapshot.getId());
             }
         });
         finishOpen();
     }
 
-    private boolean removesFiles() {
+    static boolean isLive(FileEntry added, long snapshotId) {
+        return added.getRemovedSnapshot() == 0 || added.getRemovedSnapshot() > snapshotId;
+    }
+
+    static boolean removesFiles(Snapshot snapshot) {
         return snapshot.getRemoved().getDataFiles() + snapshot.getRemoved().getDeleteFiles() > 0;
     }
 
@@ -195,7 +197,7 @@ final class SnapshotRenderer {
 
     private OpenManifest<?> start(Shelf shelf, Position start) {
         OutputFile file = uploads.inBackground(renderings.newFile(table, Run.namePrefix(start), ".avro"));
-        return OpenManifest.of(shelf.content(), rendition.spec(shelf.specId()), file, SnapshotIds.shown(snapshot));
+        return OpenManifest.of(shelf, rendition, file, SnapshotIds.shown(snapshot), Map.of());
     }
 
     private void finishOpen() {
@@ -204,6 +206,6 @@ final class SnapshotRenderer {
     }
 
     private void finish(OpenManifest<?> manifest) {
-        manifests.add(manifest.finish(snapshot.getId(), rendition));
+        manifests.add(manifest.finish(snapshot.getId()));
     }
 }

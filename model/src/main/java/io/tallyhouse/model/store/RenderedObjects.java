@@ -9,9 +9,9 @@ public interface RenderedObjects {
     String DIRECTORY = "rendered/";
 
     /**
-     * The object that holds the file's bytes, rendered now if need be; its own key may differ.
+     * The file, rendered now if need be. The key of the object that holds its bytes may differ.
      *
      * @param path relative to the table's location, starting with {@link #DIRECTORY}
      */
-    Optional<StoredObject> resolve(TableId table, String path);
+    Optional<FoundObject> resolve(TableId table, String path);
 }

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
@@ -24,7 +25,8 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             .withZone(ZoneOffset.UTC);
 
     void get(Call call, boolean withContent) throws IOException {
-        StoredObject object = find(call).orElseThrow(S3Exception::noSuchKey);
+        FoundObject found = find(call).orElseThrow(S3Exception::noSuchKey);
+        StoredObject object = found.object();
         Exchange exchange = call.exchange();
         String ifMatch = exchange.header(HttpHeaderNames.IF_MATCH);
         if (ifMatch != null && !ETags.matches(ifMatch, object)) {
@@ -49,19 +51,19 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             exchange.send(status);
             return;
         }
-        try (InputStream content = store.read(object, range.offset(), range.length())) {
+        try (InputStream content = found.read(store, range.offset(), range.length())) {
             stream(content, range.length(), exchange, status);
         }
     }
 
-    private Optional<StoredObject> find(Call call) {
+    private Optional<FoundObject> find(Call call) {
         String path = call.grant().readablePath(call.key());
         if (path.isEmpty() || ObjectKeys.isDirectoryMarker(path)) {
             return Optional.empty();
         }
         return path.startsWith(RenderedObjects.DIRECTORY)
                 ? rendered.resolve(call.grant().table(), path)
-                : store.stat(call.key());
+                : store.stat(call.key()).map(FoundObject::stored);
     }
 
     /** The first piece is read before the reply begins, so that most failures can still be told by status. */

@@ -15,6 +15,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StorageCredentials;
@@ -76,8 +77,9 @@ final class Front implements AutoCloseable {
 
     Front(ObjectStore store, Map<String, String> settings) {
         this.store = store;
-        RenderedObjects rendered = (table, path) ->
-                Optional.ofNullable(renderings.get(table.keyPrefix() + path)).flatMap(store::stat);
+        RenderedObjects rendered = (table, path) -> Optional.ofNullable(renderings.get(table.keyPrefix() + path))
+                .flatMap(store::stat)
+                .map(FoundObject::stored);
         Admission admission = new Admission(new Settings(settings), System::nanoTime, meters);
         pulse = new Pulse(admission);
         server = S3Server.start(

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table.state;
 
+import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableReply;
@@ -66,7 +67,11 @@ final class TableCommands {
         landing.check(land.getChanges());
         landing.checkSums();
         landing.write(land.getChanges());
-        return TableReply.newBuilder().setResult(landing.publish());
+        CommitResult result = landing.publish();
+        if (land.getHeader().getCommit().getHoldsHead()) {
+            Leases.hold(table, HoldRequest.getDefaultInstance());
+        }
+        return TableReply.newBuilder().setResult(result);
     }
 
     private TableReply.Builder change(TableEdit table) {
