@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Prepare;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Response;
@@ -12,6 +13,7 @@ import io.tallyhouse.store.format.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A holder's side of Paxos. Promises stay in memory, so a put costs one sync and not two: the disk has only a ceiling
@@ -70,6 +72,12 @@ final class Acceptor {
         return CompletableFuture.completedFuture(response.build());
     }
 
+    /** False on a node that is idle, or whose disk hangs or fails. */
+    boolean canPromiseAtOnce(long ballot) {
+        return ballot <= disk.index().state().getBallotCeiling()
+                && !disk.writer().isFailing();
+    }
+
     CompletableFuture<Response> prepare(Prepare prepare) {
         if (prepare.getCreating()) {
             disk.space().requireRoom();
@@ -83,9 +91,7 @@ final class Acceptor {
             promise(keys, ballot);
         }
         response.setClock(ballots.next());
-        boolean diskIsBehind = ballot > disk.index().state().getBallotCeiling()
-                || keys.stream().anyMatch(unsyncedKeys::contains)
-                || disk.writer().isFailing();
+        boolean diskIsBehind = !canPromiseAtOnce(ballot) || keys.stream().anyMatch(unsyncedKeys::contains);
         CompletableFuture<Response> votes =
                 diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
         return prepare.getCreating()
@@ -94,8 +100,11 @@ final class Acceptor {
                 : votes;
     }
 
-    /** @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing */
-    CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit) {
+    /**
+     * @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing
+     * @param binding whether a pact concerns the keys' holders
+     */
+    CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit, Predicate<Pact> binding) {
         List<Proposal> proposals =
                 accept.getProposalsList().stream().map(this::checked).toList();
         List<String> keys = Lists.transform(proposals, Proposal::getKey);
@@ -104,7 +113,8 @@ final class Acceptor {
         CompletableFuture<DiskState> synced;
         synchronized (this) {
             admit.accept(keys);
-            keys.forEach(key -> response.addGranted(ballot > floor && ballot >= promised(key)));
+            keys.forEach(key -> response.addGranted(
+                    accept.getRelayed() ? ballot > promised(key) : ballot > floor && ballot >= promised(key)));
             promise(keys, ballot);
             proposals.stream()
                     .filter(proposal -> !proposal.hasWrite())
@@ -112,13 +122,21 @@ final class Acceptor {
             unsyncedKeys.addAll(keys);
             synced = disk.writer().submit(accept.getSerializedSize(), batch -> {
                 for (int position = 0; position < proposals.size(); position++) {
-                    response.setGranted(
-                            position, response.getGranted(position) && batch.vote(ballot, proposals.get(position)));
+                    Proposal proposal = proposals.get(position);
+                    boolean granted = response.getGranted(position)
+                            && (!accept.getRelayed() || completesPromise(batch, proposal.getKey(), binding));
+                    response.setGranted(position, granted && batch.vote(ballot, proposal));
                 }
             });
         }
         return synced.whenComplete((_, _) -> keys.forEach(unsyncedKeys::remove))
                 .thenApply(state -> response.setClock(state.getStamp()).build());
+    }
+
+    /** With the sender's, this node's promise shows that nothing was decided before, if the two are a quorum. */
+    private static boolean completesPromise(Batch batch, String key, Predicate<Pact> binding) {
+        return !batch.row(key).hasVote()
+                && batch.state().getPactsList().stream().noneMatch(binding);
     }
 
     private Proposal checked(Proposal proposal) {

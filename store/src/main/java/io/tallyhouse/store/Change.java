@@ -18,6 +18,7 @@ final class Change {
     private @Nullable Staged copied;
     private @Nullable Write outcome;
     private @Nullable FirstProposal first;
+    private boolean proposedOwnBytes;
     private boolean mayHaveBeenDeleted;
 
     private record FirstProposal(long ballot, long epoch) {}
@@ -65,9 +66,9 @@ final class Change {
         return own != null;
     }
 
-    /** Whether a holder may have the caller's bytes, so that a failure leaves the outcome unknown. */
+    /** Whether a round may have given a holder the caller's bytes, so that a failure leaves the outcome unknown. */
     boolean proposedOwnBytes() {
-        return first != null;
+        return proposedOwnBytes;
     }
 
     /** Whether the caller's bytes may have been completed by others, read and deleted before the outcome. */
@@ -77,10 +78,25 @@ final class Change {
 
     /**
      * A write replaces only a tombstone that a quorum has voted for, so one of any quorum remembers it. That holds
-     * within an epoch, since a newcomer remembers nothing.
+     * within an epoch, since a newcomer remembers nothing. But a write that is older than the caller's first
+     * proposal has not replaced it, whatever was deleted.
      */
-    void hearOfDeletions(Holders holders, long deletedBy) {
-        mayHaveBeenDeleted |= first != null && (deletedBy > first.ballot() || holders.epoch() != first.epoch());
+    void hearOfDeletions(Tally promised, long deletedBy) {
+        if (first != null && !(promised.write().isPresent() && promised.latest().getBallot() < first.ballot())) {
+            mayHaveBeenDeleted |=
+                    deletedBy > first.ballot() || promised.holders().epoch() != first.epoch();
+        }
+    }
+
+    /** What to propose for a key with no row, if the caller's bytes travel in a proposal. */
+    Optional<Proposal> inlineProposal() {
+        return own == null || !own.payload().hasBlocks()
+                ? Optional.empty()
+                : Optional.of(Proposal.newBuilder()
+                        .setKey(key)
+                        .setWrite(withNewId(own.write()))
+                        .setPayload(own.payload())
+                        .build());
     }
 
     /** A delete that is under way is finished before anything is put in its place. */
@@ -109,7 +125,15 @@ final class Change {
     }
 
     void proposing(Proposal proposal, long ballot, Holders holders) {
-        if (first == null && carriesOwnBytes(proposal)) {
+        if (carriesOwnBytes(proposal)) {
+            proposedOwnBytes = true;
+            mayWinAt(ballot, holders);
+        }
+    }
+
+    /** Notes that holders may vote for the caller's bytes in this ballot. */
+    void mayWinAt(long ballot, Holders holders) {
+        if (first == null) {
             first = new FirstProposal(ballot, holders.epoch());
         }
     }

@@ -1,18 +1,23 @@
 package io.tallyhouse.store;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.Write;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Changes keys by rounds of Paxos, one register a key, until each change has taken effect. */
 final class Proposer {
     /** Bounds the memory and the message that one round's small objects take. */
     private static final int COPIES_PER_ROUND = 16;
+
+    private static final int MERGED_ROUNDS_AT_ONCE = 8;
 
     private final Supplier<Placement> placements;
     private final Peers peers;
@@ -48,6 +53,37 @@ final class Proposer {
         });
     }
 
+    /**
+     * The same for changes that bring no bytes. Their first round takes two calls to each node, where few of them may
+     * have the same three holders. A node then answers for all of its keys or none, so any later rounds go separately.
+     */
+    void applyAcrossGroups(List<Change> changes) {
+        Concurrently.forEach(
+                Lists.partition(changes, Placement.BATCH_KEYS),
+                MERGED_ROUNDS_AT_ONCE,
+                batch -> apply(runMerged(batch)));
+    }
+
+    /** Returns the changes that are left. */
+    private List<Change> runMerged(List<Change> changes) {
+        Placement placement = placements.get();
+        Map<Holders, List<Change>> byHolders =
+                changes.stream().collect(Collectors.groupingBy(change -> placement.holders(change.key())));
+        if (byHolders.size() == 1) {
+            return changes;
+        }
+        MergedCalls calls = new MergedCalls(peers);
+        long ballot = ballots.next();
+        Deadline deadline = new Deadline(timeout);
+        List<Round> rounds = new ArrayList<>();
+        byHolders.forEach((holders, batch) -> rounds.add(new Round(calls, holders, batch, ballot, deadline)));
+        rounds.forEach(Round::prepare);
+        calls.send();
+        rounds.forEach(Round::propose);
+        calls.send();
+        return rounds.stream().flatMap(round -> round.conclude().stream()).toList();
+    }
+
     private void runRounds(Placement placement, Holders holders, List<Change> changes) {
         Deadline deadline = new Deadline(timeout);
         Set<Change> copiedFor = new HashSet<>();
@@ -56,8 +92,10 @@ final class Proposer {
                 apply(open);
                 return;
             }
-            Round round = new Round(peers, holders, ballots.next(), deadline);
-            List<Change> left = round.run(open);
+            Round round = new Round(peers::call, holders, open, ballots.next(), deadline);
+            round.prepare();
+            round.propose();
+            List<Change> left = round.conclude();
             if (left.isEmpty()) {
                 return;
             }

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -24,11 +25,13 @@ final class ReplicatedStore implements ObjectStore {
     private static final int SINGLE_READS_AT_ONCE = 16;
 
     private final Coordinator coordinator;
+    private final Offers offers;
     private final Checker checker;
     private final Lister lister;
 
     ReplicatedStore(Coordinator coordinator) {
         this.coordinator = coordinator;
+        this.offers = new Offers(coordinator);
         this.checker = new Checker(coordinator);
         this.lister = new Lister(coordinator, checker);
     }
@@ -42,21 +45,16 @@ final class ReplicatedStore implements ObjectStore {
                 .uploader()
                 .stage(key, content, coordinator.placement().holders(key))
                 .withMd5(md5.get());
-        Change change = Change.create(key, staged);
-        try {
-            coordinator.proposer().apply(List.of(change));
-        } catch (RequestException failure) {
-            throw change.proposedOwnBytes() ? unknown("storing " + key, failure) : failure;
-        } finally {
-            coordinator.uploader().discard(staged);
+        return describe(key, new Put(coordinator, offers, key, staged).await());
+    }
+
+    @Override
+    public CompletableFuture<StoredObject> beginPut(String key, byte[] content, ByteString md5) {
+        if (content.length > Uploader.PACKED_BYTES || !isKey(key)) {
+            return ObjectStore.super.beginPut(key, content, md5);
         }
-        Write write = change.outcome().orElseThrow();
-        if (!staged.matches(write)) {
-            throw change.mayHaveBeenDeleted()
-                    ? Failure.UNKNOWN.because("object " + key + " has other content, but may have had this for a time")
-                    : Failure.ALREADY_EXISTS.because("object " + key + " already exists with other content");
-        }
-        return describe(key, write);
+        Staged staged = coordinator.uploader().stageInline(key, content).withMd5(md5);
+        return new Put(coordinator, offers, key, staged).whenDone().thenApply(write -> describe(key, write));
     }
 
     @Override
@@ -126,7 +124,7 @@ final class ReplicatedStore implements ObjectStore {
                         ObjectVersion::key, Collectors.mapping(ObjectVersion::writeId, Collectors.toSet())))
                 .forEach((key, writeIds) -> changes.add(Change.delete(key, writeIds)));
         try {
-            coordinator.proposer().apply(changes);
+            coordinator.proposer().applyAcrossGroups(changes);
         } catch (RequestException failure) {
             throw unknown("deleting", failure);
         }
@@ -150,7 +148,7 @@ final class ReplicatedStore implements ObjectStore {
         }
     }
 
-    private static RequestException unknown(String action, RequestException cause) {
+    static RequestException unknown(String action, RequestException cause) {
         return Failure.UNKNOWN.because(action + " may or may not take effect: " + cause.getMessage(), cause);
     }
 

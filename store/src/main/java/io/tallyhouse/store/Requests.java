@@ -1,13 +1,14 @@
 package io.tallyhouse.store;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Append;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Feed;
 import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Read;
 import io.tallyhouse.store.format.Reads;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers other nodes, and this one. It runs on I/O threads, so whatever may touch the disk is handed on. */
@@ -44,26 +46,22 @@ record Requests(
     CompletableFuture<Response> answer(String from, Request request) {
         long epoch = request.getEpoch();
         Consumer<List<String>> admit = keys -> {
-            holdings.requireHeld(keys, epoch);
+            requireHeld(keys, request);
             recovery.requireCaughtUp();
         };
         return switch (request.getKindCase()) {
             case LOOKUP -> {
                 List<String> keys = request.getLookup().getKeysList();
                 yield guarded(() -> admit.accept(keys), () -> acceptor.votes(keys, Response.newBuilder()))
-                        .thenApply(votes -> withPacts(votes, keys::getFirst));
+                        .thenApply(this::withPacts);
             }
             case PREPARE ->
                 guarded(
                                 () -> admit.accept(request.getPrepare().getKeysList()),
                                 () -> acceptor.prepare(request.getPrepare()))
-                        .thenApply(votes ->
-                                withPacts(votes, () -> request.getPrepare().getKeys(0)));
-            case ACCEPT ->
-                acceptor.accept(request.getAccept(), admit)
-                        .thenApply(grants -> withPacts(
-                                grants,
-                                () -> request.getAccept().getProposals(0).getKey()));
+                        .thenApply(this::withPacts);
+            case ACCEPT -> accept(request.getAccept(), admit);
+            case OFFER -> relay(request);
             case SCAN ->
                 inPlacement(epoch, _ -> {
                     recovery.requireCaughtUp();
@@ -95,16 +93,42 @@ record Requests(
         };
     }
 
-    /** Read after the votes, so each of those either is in the feed before a pact or is answered with it. */
-    private Response withPacts(Response response, Supplier<String> anyKey) {
-        List<Pact> halves = disk.index().state().getPactsList();
-        if (halves.isEmpty()) {
-            return response;
+    private void requireHeld(List<String> keys, Request request) {
+        if (request.getEpochsCount() == 0) {
+            holdings.requireHeld(keys, request.getEpoch());
+            return;
         }
-        Holders holders = coordinator.placement().holders(anyKey.get());
-        return response.toBuilder()
-                .addAllPacts(Iterables.filter(halves, holders::areBoundBy))
-                .build();
+        for (int position = 0; position < keys.size(); position++) {
+            holdings.requireHeld(List.of(keys.get(position)), request.getEpochs(position));
+        }
+    }
+
+    private CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit) {
+        String key = accept.getProposals(0).getKey();
+        Predicate<Pact> binding = pact -> coordinator.placement().holders(key).areBoundBy(pact);
+        return acceptor.accept(accept, admit, binding).thenApply(this::withPacts);
+    }
+
+    /** A node that would have to wait for its disk declines, since the other two need not wait for it. */
+    private CompletableFuture<Response> relay(Request request) {
+        Accept offer = request.getOffer();
+        Holders holders = coordinator.placement().holders(offer.getProposals(0).getKey());
+        CompletableFuture<Outcome> outcome =
+                holders.epoch() == request.getEpoch() && acceptor.canPromiseAtOnce(offer.getBallot())
+                        ? new Relay(coordinator.peers(), holders, request).run()
+                        : CompletableFuture.completedFuture(Outcome.DECLINED);
+        return outcome.thenApply(known -> Response.newBuilder()
+                .setOutcome(known)
+                .setClock(coordinator.ballots().next())
+                .build());
+    }
+
+    /** Read after the votes, so each of those either is in the feed before a pact or is answered with it. */
+    private Response withPacts(Response response) {
+        List<Pact> halves = disk.index().state().getPactsList();
+        return halves.isEmpty()
+                ? response
+                : response.toBuilder().addAllPacts(halves).build();
     }
 
     /** Checks afterwards too, since the rows of a group that has left meanwhile may have been dropped. */

@@ -25,8 +25,14 @@ final class Round {
     /** No caller waits for a repair, and hearing from every holder often saves it from copying bytes. */
     private static final long REPAIR_GRACE_NANOS = 1_000_000_000;
 
-    private final Peers peers;
+    @FunctionalInterface
+    interface Caller {
+        CompletableFuture<Response> call(String node, Request request);
+    }
+
+    private final Caller caller;
     private final Holders holders;
+    private final List<Change> changes;
     private final long ballot;
     private final Deadline deadline;
     private final List<Change> proposing = new ArrayList<>();
@@ -34,31 +40,59 @@ final class Round {
     private final List<Staged> payloads = new ArrayList<>();
     private final Map<Change, Write> lackingBytes = new LinkedHashMap<>();
     private final List<Change> left = new ArrayList<>();
+    private final Replies promises = new Replies();
+    private final Replies votes = new Replies();
     private @Nullable Replies tooFew;
 
-    Round(Peers peers, Holders holders, long ballot, Deadline deadline) {
-        this.peers = peers;
+    Round(Caller caller, Holders holders, List<Change> changes, long ballot, Deadline deadline) {
+        this.caller = caller;
+        this.changes = changes;
         this.holders = holders;
         this.ballot = ballot;
         this.deadline = deadline;
     }
 
-    /** Returns the changes that need another round. */
-    List<Change> run(List<Change> changes) {
-        Map<String, Response> promises = prepare(changes);
-        long deletedBy =
-                promises.values().stream().mapToLong(Response::getDeletedBy).reduce(0, Math::max);
+    /** The first step. */
+    void prepare() {
+        Request request = request()
+                .setPrepare(Prepare.newBuilder()
+                        .setBallot(ballot)
+                        .addAllKeys(Lists.transform(changes, Change::key))
+                        .setCreating(changes.stream().anyMatch(Change::isCreate)))
+                .build();
+        holders.all().forEach(node -> promises.expect(node, caller.call(node, request)));
+    }
+
+    /** The second step, which waits for the promises. */
+    void propose() {
+        awaitPromises();
+        long deletedBy = promises.answers().values().stream()
+                .mapToLong(Response::getDeletedBy)
+                .reduce(0, Math::max);
         for (int position = 0; position < changes.size(); position++) {
-            Tally tally = promised(promises, position);
+            Tally tally = promised(promises.answers(), position);
             if (!tally.isOfQuorum()) {
                 left.add(changes.get(position));
             } else {
-                changes.get(position).hearOfDeletions(holders, deletedBy);
+                changes.get(position).hearOfDeletions(tally, deletedBy);
                 plan(changes.get(position), tally);
             }
         }
         if (!proposing.isEmpty()) {
-            propose();
+            sendProposals();
+        }
+    }
+
+    /** The last step, which waits for the votes. Returns the changes that need another round. */
+    List<Change> conclude() {
+        if (!proposing.isEmpty()) {
+            awaitMajority(votes, proposing.size(), Replies.STRAGGLER_NANOS, this::isAccepted);
+        }
+        for (int position = 0; position < proposing.size(); position++) {
+            Change change = proposing.get(position);
+            if (!isAccepted(votes.answers(), position) || !change.finish(accept.getProposals(position))) {
+                left.add(change);
+            }
         }
         return left;
     }
@@ -74,31 +108,24 @@ final class Round {
                 : tooFew.shortfall();
     }
 
-    private Map<String, Response> prepare(List<Change> changes) {
-        Prepare.Builder prepare = Prepare.newBuilder()
-                .setBallot(ballot)
-                .addAllKeys(Lists.transform(changes, Change::key))
-                .setCreating(changes.stream().anyMatch(Change::isCreate));
-        Replies replies =
-                peers.askAll(holders.all(), request().setPrepare(prepare).build());
+    private void awaitPromises() {
         long graceNanos = changes.stream().allMatch(Change::isRepair) ? REPAIR_GRACE_NANOS : Replies.STRAGGLER_NANOS;
         awaitMajority(
-                replies,
+                promises,
                 changes.size(),
                 graceNanos,
                 (answers, position) -> promised(answers, position).isDecided());
-        if (!holders.isQuorum(node -> !replies.failedWith(node, DiskSpace.FULL))) {
-            throw replies.shortfall();
+        if (!holders.isQuorum(node -> !promises.failedWith(node, DiskSpace.FULL))) {
+            throw promises.shortfall();
         }
-        return replies.answers();
     }
 
     private Request.Builder request() {
         return Request.newBuilder().setEpoch(holders.epoch());
     }
 
-    private Tally promised(Map<String, Response> promises, int position) {
-        return Tally.of(granted(promises, position), position, holders);
+    private Tally promised(Map<String, Response> answers, int position) {
+        return Tally.of(granted(answers, position), position, holders);
     }
 
     private static Map<String, Response> granted(Map<String, Response> answers, int position) {
@@ -139,24 +166,15 @@ final class Round {
         proposing.add(change);
     }
 
-    private void propose() {
+    private void sendProposals() {
         Request request = request().setAccept(accept.setBallot(ballot)).build();
-        Replies replies = new Replies();
         for (String node : holders.all()) {
             CompletableFuture<?>[] delivered =
                     payloads.stream().map(staged -> staged.settledAt(node)).toArray(CompletableFuture<?>[]::new);
             CompletableFuture<Response> answer =
-                    CompletableFuture.allOf(delivered).thenCompose(_ -> peers.call(node, request));
+                    CompletableFuture.allOf(delivered).thenCompose(_ -> caller.call(node, request));
             payloads.forEach(staged -> staged.proposedTo(node, answer));
-            replies.expect(node, answer);
-        }
-        awaitMajority(replies, proposing.size(), Replies.STRAGGLER_NANOS, this::isAccepted);
-        for (int position = 0; position < proposing.size(); position++) {
-            Change change = proposing.get(position);
-            if (!isAccepted(replies.answers(), position)
-                    || !change.finish(request.getAccept().getProposals(position))) {
-                left.add(change);
-            }
+            votes.expect(node, answer);
         }
     }
 

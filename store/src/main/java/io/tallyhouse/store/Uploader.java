@@ -12,13 +12,23 @@ import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /** Reads a stream to its end, checksumming it, and stages it for a set of nodes. */
 final class Uploader {
     /** Objects up to this size travel inside their proposal and go into a pack. */
     static final int PACKED_BYTES = 256 << 10;
+
+    private static final class Sums {
+        final Hasher sha256 = Hashing.sha256().newHasher();
+        final CRC32C crc32c = new CRC32C();
+
+        byte[] add(byte[] chunk) {
+            sha256.putBytes(chunk);
+            crc32c.update(chunk);
+            return chunk;
+        }
+    }
 
     private final Peers peers;
     private final InstantSource clock;
@@ -29,28 +39,28 @@ final class Uploader {
     }
 
     Staged stage(String key, InputStream content, Holders holders) {
-        Hasher sha256 = Hashing.sha256().newHasher();
-        CRC32C crc32c = new CRC32C();
-        Supplier<byte[]> chunks = () -> {
-            byte[] chunk = readChunk(content);
-            sha256.putBytes(chunk);
-            crc32c.update(chunk);
-            return chunk;
-        };
-        byte[] first = chunks.get();
+        byte[] first = readChunk(content);
         if (first.length <= PACKED_BYTES) {
-            Payload payload =
-                    Payload.newBuilder().setBlocks(Blocks.frame(key, 0, first)).build();
-            return new Staged(describe(first.length, crc32c, sha256), payload, Map.of());
+            return stageInline(key, first);
         }
+        Sums sums = new Sums();
         Transfer transfer = new Transfer(peers, key, holders);
         try {
-            long size = transfer.send(first, chunks);
-            return new Staged(describe(size, crc32c, sha256), transfer.payload(), transfer.deliveries());
+            long size = transfer.send(sums.add(first), () -> sums.add(readChunk(content)));
+            return new Staged(describe(size, sums), transfer.payload(), transfer.deliveries());
         } catch (RuntimeException failure) {
             discard(transfer.payload(), transfer.deliveries());
             throw failure;
         }
+    }
+
+    /** For at most {@link #PACKED_BYTES}. It sends nothing, and so never blocks. */
+    Staged stageInline(String key, byte[] content) {
+        Sums sums = new Sums();
+        Payload payload = Payload.newBuilder()
+                .setBlocks(Blocks.frame(key, 0, sums.add(content)))
+                .build();
+        return new Staged(describe(content.length, sums), payload, Map.of());
     }
 
     /** Frees what no vote claims. Best effort: a node drops an idle upload by itself. */
@@ -66,12 +76,12 @@ final class Uploader {
         });
     }
 
-    private Write describe(long size, CRC32C crc32c, Hasher sha256) {
+    private Write describe(long size, Sums sums) {
         return Write.newBuilder()
                 .setSize(size)
                 .setWrittenAtMs(clock.millis())
-                .setCrc32C((int) crc32c.getValue())
-                .setSha256(ByteString.copyFrom(sha256.hash().asBytes()))
+                .setCrc32C((int) sums.crc32c.getValue())
+                .setSha256(ByteString.copyFrom(sums.sha256.hash().asBytes()))
                 .build();
     }
 

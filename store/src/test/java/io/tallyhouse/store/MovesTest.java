@@ -3,9 +3,11 @@ package io.tallyhouse.store;
 import static io.tallyhouse.store.TestCluster.assertFails;
 import static io.tallyhouse.store.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -113,7 +115,16 @@ class MovesTest {
         cluster.network.isolate("d");
 
         assertFails(Failure.UNAVAILABLE, "placement", () -> cluster.via("c").stat("key"));
+        // A relayed write has gone to the silent holder, so its writer cannot know that it is refused there too.
+        RequestException relayed =
+                catchThrowableOfType(RequestException.class, () -> cluster.put("c", "key", TestCluster.bytes(2, 10)));
+        assertThat(relayed).hasMessageContaining("placement");
+        assertThat(relayed.failure()).isIn(Failure.UNAVAILABLE, Failure.UNKNOWN);
+        cluster.declineOffers();
         assertFails(Failure.UNAVAILABLE, "placement", () -> cluster.put("c", "key", TestCluster.bytes(2, 10)));
+        for (String node : List.of("b", "c")) {
+            assertThat(cluster.metric(node, "store.objects")).isZero();
+        }
     }
 
     @Test

@@ -163,6 +163,7 @@ class RecoveryTest extends ThreeNodeTest {
 
     @Test
     void aVoteThatWasLostWithItsDiskDoesNotCountTowardAnAcknowledgement() throws Exception {
+        cluster.declineOffers();
         stopMaintenance();
         CompletableFuture<Void> late = new CompletableFuture<>();
         cluster.intercept((from, to, request) -> !from.equals(CLIENT) || !request.hasAccept() || to.equals("a")

@@ -88,12 +88,56 @@ class RefusalTest extends ThreeNodeTest {
         assertEnds(first, Failure.ALREADY_EXISTS);
     }
 
+    @Test
+    void norIsAPutWhoseOfferWonUnheard() throws IOException {
+        CompletableFuture<StoredObject> first = offerUnheard(bytes(1, SMALL));
+        deleteAll("a", List.of(completeAndRead(bytes(1, SMALL))));
+        cluster.put("b", "k", bytes(2, SMALL));
+
+        assertEnds(first, Failure.UNKNOWN);
+    }
+
+    @Test
+    void aPutOverAnOlderObjectIsRefusedThoughItsOfferHangsAndTheHoldersRestart() {
+        cluster.put(CLIENT, "k", bytes(2, SMALL));
+        cluster.awaitRepaired();
+        CompletableFuture<Void> offered = new CompletableFuture<>();
+        cluster.intercept((from, _, request) -> {
+            if (request.hasOffer()) {
+                offered.complete(null);
+                return new CompletableFuture<>();
+            }
+            return from.equals(CLIENT) ? backInTouch : AT_ONCE;
+        });
+        CompletableFuture<StoredObject> put =
+                CompletableFuture.supplyAsync(() -> cluster.put(CLIENT, "k", bytes(1, SMALL)));
+        offered.join();
+        cluster.holders.forEach(cluster::restart);
+
+        assertEnds(put, Failure.ALREADY_EXISTS);
+    }
+
+    /** Returns once the offer has been decided. The put does not hear so, and its rounds wait for {@link #backInTouch}. */
+    private CompletableFuture<StoredObject> offerUnheard(byte[] bytes) {
+        warmUp();
+        cluster.loseAnswers(Request::hasOffer);
+        cluster.intercept((from, _, request) -> from.equals(CLIENT) && request.hasPrepare() ? backInTouch : AT_ONCE);
+        CompletableFuture<StoredObject> put = CompletableFuture.supplyAsync(() -> cluster.put(CLIENT, "k", bytes));
+        eventually(() -> assertThat(cluster.metric("a", "store.objects")).isEqualTo(1));
+        return put;
+    }
+
+    /** Teaches the caller a ballot that the restarted holders will take, and leaves none of them idle. */
+    private void warmUp() {
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        deleteAll(CLIENT, List.of(cluster.put(CLIENT, "warm-up", bytes(0, 1))));
+        eventually(() -> assertThat(cluster.holders).allMatch(node -> cluster.metric(node, "store.objects") == 0));
+    }
+
     /** Returns once holder {@code a} has voted. The put's next round waits for {@link #backInTouch}. */
     private CompletableFuture<StoredObject> putToOneHolder(byte[] bytes) {
-        cluster.holders.forEach(cluster::awaitCaughtUp);
-        // Teaches the caller a ballot that the restarted holders will take.
-        deleteAll(CLIENT, List.of(cluster.put(CLIENT, "warm-up", bytes(0, 1))));
-        eventually(() -> assertThat(cluster.metric("a", "store.objects")).isZero());
+        cluster.declineOffers();
+        warmUp();
         Set<String> proposedTo = ConcurrentHashMap.newKeySet();
         cluster.intercept((from, to, request) -> {
             if (!from.equals(CLIENT) || backInTouch.isDone()) {

@@ -45,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -74,6 +75,8 @@ final class TestCluster implements AutoCloseable {
     private final Path root;
     private volatile ClusterMap map;
     private final Map<String, Running> running = new ConcurrentHashMap<>();
+    private volatile boolean relaying = true;
+    private volatile Predicate<Request> unanswered = _ -> false;
     private volatile Interceptor interceptor = (_, _, _) -> AT_ONCE;
 
     TestCluster(Path root, int size) {
@@ -271,6 +274,16 @@ final class TestCluster implements AutoCloseable {
                 : AT_ONCE);
     }
 
+    /** These requests are served, but their callers hear only that the connection broke. */
+    void loseAnswers(Predicate<Request> lost) {
+        unanswered = lost;
+    }
+
+    /** From now on every put takes two rounds, as one does whose offer is declined. */
+    void declineOffers() {
+        relaying = false;
+    }
+
     void heal() {
         intercept((_, _, _) -> AT_ONCE);
         network.heal();
@@ -363,9 +376,19 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
+            Request parsed = Formats.parse(Request.parser(), request);
+            if (!relaying && (parsed.hasOffer() || parsed.getAccept().getRelayed())) {
+                return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("declined by the test"));
+            }
             return interceptor
-                    .release(self(), node, Formats.parse(Request.parser(), request))
-                    .thenCompose(_ -> real.call(node, service, request, timeout));
+                    .release(self(), node, parsed)
+                    .thenCompose(_ -> real.call(node, service, request, timeout))
+                    .thenApply(answer -> {
+                        if (unanswered.test(parsed)) {
+                            throw Failure.UNKNOWN.because("lost by the test");
+                        }
+                        return answer;
+                    });
         }
 
         @Override

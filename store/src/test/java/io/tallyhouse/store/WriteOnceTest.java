@@ -26,6 +26,7 @@ class WriteOnceTest extends ThreeNodeTest {
     @ParameterizedTest
     @ValueSource(ints = {SMALL, LARGE})
     void ofTwoUploadsAcrossAPartitionOnlyTheMajoritysIsEverRead(int size) throws Exception {
+        cluster.declineOffers();
         CompletableFuture<Void> proposed = new CompletableFuture<>();
         cluster.intercept((from, _, request) -> {
             if (from.equals("a") && request.hasAccept()) {
@@ -114,6 +115,7 @@ class WriteOnceTest extends ThreeNodeTest {
     @Test
     void aProposalThatArrivesAfterThePurgeAndARestartRevivesNothing() {
         cluster.keepNobodyOut();
+        cluster.declineOffers();
         CompletableFuture<Void> late = new CompletableFuture<>();
         cluster.intercept((from, to, request) -> from.equals(CLIENT) && to.equals("c") && request.hasAccept()
                 ? late
@@ -154,6 +156,7 @@ class WriteOnceTest extends ThreeNodeTest {
 
     /** What a writer leaves that dies after its proposal has reached one node. */
     private void leaveOneCopy(String node, byte[] bytes) {
+        cluster.declineOffers();
         ObjectStore writer = impatient();
         cluster.refuse((to, request) -> request.hasAccept() && !to.equals(node));
         assertFails(Failure.UNKNOWN, "may or may not", () -> writer.put("k", stream(bytes)));

@@ -2,11 +2,13 @@ package io.tallyhouse.model.store;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -34,6 +36,15 @@ public interface ObjectStore {
     /** Keeps no MD5, which is slow to compute and matters only to an S3 client that uploads. */
     default StoredObject put(String key, InputStream content) {
         return put(key, content, ByteString::empty);
+    }
+
+    /**
+     * {@link #put} without blocking, which spares a small object a thread. The caller must not change {@code content}
+     * afterwards. The result may complete on a thread that must not block.
+     */
+    default CompletableFuture<StoredObject> beginPut(String key, byte[] content, ByteString md5) {
+        return CompletableFuture.supplyAsync(
+                () -> put(key, new ByteArrayInputStream(content), () -> md5), Thread::startVirtualThread);
     }
 
     /** One answer a key, in order. An object that is reported is safe to commit. */
