@@ -37,13 +37,12 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
     @Override
     protected void initChannel(SocketChannel channel) {
-
         tls.secureClient(channel);
         Inbound inbound = new Inbound(channel.config());
-        channel.pipeline().addLast(new HttpServerCodec(LIMITS), inbound);
-        open.opened(channel);
-        Thread.ofVirtual()
-                .name("s3")
-                .start(new Connection(channel, inbound, open, admission.newSeat(), dispatcher, idle, stall));
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(LIMITS),
+                        inbound,
+                        new Connection(channel, inbound, open, admission.newSeat(), dispatcher, idle, stall));
     }
 }

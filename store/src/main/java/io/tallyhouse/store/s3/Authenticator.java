@@ -39,6 +39,11 @@ final class Authenticator {
             .executor(Runnable::run)
             .build();
 
+    /** Requests of the same second bear the same one. */
+    private volatile Timestamp latest = new Timestamp(TIMESTAMP.format(Instant.EPOCH), Instant.EPOCH);
+
+    private record Timestamp(String text, Instant instant) {}
+
     private record SessionName(String accessKeyId, String token, String scope) {}
 
     private record Session(Grant grant, Permit permit, SigningKey key) {}
@@ -86,13 +91,21 @@ final class Authenticator {
                 verified.grant(), permits.of(verified.holder()), new SigningKey(verified.secret(), name.scope()));
     }
 
-    private static void checkTime(String timestamp, Authorization authorization, Instant now) {
-        Instant signedAt;
-        try {
-            signedAt = TIMESTAMP.parse(timestamp, Instant::from);
-        } catch (DateTimeParseException malformed) {
-            throw S3Error.AUTHORIZATION_HEADER_MALFORMED.because("x-amz-date is not of the form 20270131T235959Z");
+    private Instant parse(String timestamp) {
+        Timestamp known = latest;
+        if (!known.text().equals(timestamp)) {
+            try {
+                known = new Timestamp(timestamp, TIMESTAMP.parse(timestamp, Instant::from));
+            } catch (DateTimeParseException malformed) {
+                throw S3Error.AUTHORIZATION_HEADER_MALFORMED.because("x-amz-date is not of the form 20270131T235959Z");
+            }
+            latest = known;
         }
+        return known.instant();
+    }
+
+    private void checkTime(String timestamp, Authorization authorization, Instant now) {
+        Instant signedAt = parse(timestamp);
         if (!timestamp.regionMatches(0, authorization.scope(), 0, DATE_LENGTH)) {
             throw S3Error.AUTHORIZATION_HEADER_MALFORMED.because("the credential's date is not that of x-amz-date");
         }

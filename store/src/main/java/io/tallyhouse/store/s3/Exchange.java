@@ -26,7 +26,10 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. */
+/**
+ * One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. On the
+ * socket's event loop, sending does not wait, and {@link #finish} does instead.
+ */
 final class Exchange {
     private final String id = RecentRefusals.newRequestId();
     private final HttpRequest request;
@@ -37,6 +40,7 @@ final class Exchange {
     private final HttpHeaders replyHeaders = new DefaultHttpHeaders();
     private @Nullable HttpResponseStatus status;
     private boolean reusable;
+    private @Nullable ChannelFuture written;
     private Pass pass = Pass.FREE;
     private Runnable accessCheck = () -> {};
 
@@ -134,11 +138,19 @@ final class Exchange {
         var _ = channel.close();
     }
 
+    /** Whether {@link #finish} would not block. */
+    boolean canFinishAtOnce() {
+        return body.hasArrived() && (written == null || written.isDone());
+    }
+
     /**
      * Tells whether another request may follow. An unread body is taken first even if none may: closing on it would
      * reset the connection, and the client would see that instead of our reply.
      */
     boolean finish() {
+        if (written != null && channel.isActive() && !hasLeft(written)) {
+            abort();
+        }
         if (!reusable && channel.isActive()) {
             var _ = channel.shutdownOutput();
         }
@@ -176,13 +188,17 @@ final class Exchange {
     private void transmit(HttpObject message, int bytes) {
         pace(bytes);
         long startNanos = System.nanoTime();
-        ChannelFuture written = channel.writeAndFlush(message);
+        written = channel.writeAndFlush(message);
         // The piece earns its time beforehand, as we cannot see it leave bit by bit.
         patience.waited(0, bytes);
-        if (!written.awaitUninterruptibly(patience.remainingNanos(), TimeUnit.NANOSECONDS) || !written.isSuccess()) {
+        if (!channel.eventLoop().inEventLoop() && !hasLeft(written)) {
             abort();
             throw S3Error.REQUEST_TIMEOUT.because("the client stopped reading");
         }
         patience.waited(System.nanoTime() - startNanos, 0);
+    }
+
+    private boolean hasLeft(ChannelFuture write) {
+        return write.awaitUninterruptibly(patience.remainingNanos(), TimeUnit.NANOSECONDS) && write.isSuccess();
     }
 }

@@ -1,10 +1,12 @@
 package io.tallyhouse.store.s3;
 
+import com.google.common.collect.Iterables;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands what a socket has sent from Netty's thread to the connection's, and stops reading while too much waits. */
+/** Holds what a socket has sent for the thread that serves it, and stops reading while too much waits. */
 final class Inbound extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
     private static final int MAX_WAITING_BYTES = 256 * 1024;
@@ -47,6 +49,27 @@ final class Inbound extends ChannelInboundHandlerAdapter {
                 socket.setAutoRead(false);
             }
             changed.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** What {@link #poll} would give at once. */
+    @Nullable
+    HttpObject peek() {
+        lock.lock();
+        try {
+            return waiting.peek();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Whether the first request that waits here can be read to its end without blocking. */
+    boolean hasEndOfBody() {
+        lock.lock();
+        try {
+            return Iterables.any(waiting, LastHttpContent.class::isInstance);
         } finally {
             lock.unlock();
         }

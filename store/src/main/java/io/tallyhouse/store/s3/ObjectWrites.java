@@ -1,5 +1,9 @@
 package io.tallyhouse.store.s3;
 
+import com.google.common.primitives.Ints;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -27,8 +31,43 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
             checkConditions(call);
             giveReceipt(call, store.put(call.key(), new DigestInputStream(payload.content(), digest), md5));
         }
-        // Clients check it, also when the key already held these bytes with no MD5.
-        payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, ETags.of(md5.get())));
+        acknowledge(call, payload, md5.get());
+    }
+
+    /** Whether a PUT asks for nothing but to store its body, and so suits {@link #beginPut}. */
+    static boolean isPlain(Call call) {
+        return !call.key().isEmpty()
+                && !ObjectKeys.isDirectoryMarker(call.key())
+                && call.parameter("uploadId") == null
+                && call.exchange().header(HttpHeaderNames.IF_MATCH) == null
+                && call.exchange().header(HttpHeaderNames.IF_NONE_MATCH) == null;
+    }
+
+    /** {@link #put} without blocking, for a body that has arrived. */
+    CompletableFuture<?> beginPut(Call call, Executor replying) {
+        call.grant().checkWrite(call.key());
+        Payload payload = call.payload(maxObjectBytes);
+        byte[] content;
+        try {
+            // One more than there is, since only the end of the stream verifies it.
+            content = payload.content().readNBytes(Ints.saturatedCast(payload.lengthBytes() + 1));
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        ByteString md5 =
+                ByteString.copyFrom(ChecksumAlgorithm.messageDigest("MD5").digest(content));
+        return store.beginPut(call.key(), content, md5)
+                .thenAcceptAsync(
+                        object -> {
+                            giveReceipt(call, object);
+                            acknowledge(call, payload, md5);
+                        },
+                        replying);
+    }
+
+    /** Clients check the MD5, also when the key already held these bytes with none. */
+    private static void acknowledge(Call call, Payload payload, ByteString md5) {
+        payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, ETags.of(md5)));
         call.exchange().send(HttpResponseStatus.OK);
     }
 

@@ -7,6 +7,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves an {@link ObjectStore} to tenants by the S3 protocol. It keeps no state, so any node can take any call. */
 public final class S3Server implements AutoCloseable {
-    private static final int CORES_PER_EVENT_LOOP = 8;
+    private static final int CORES_PER_EVENT_LOOP = 4;
 
     private final EventLoopGroup eventLoops;
     private final Channel listener;
@@ -51,10 +54,10 @@ public final class S3Server implements AutoCloseable {
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
                 new DefaultThreadFactory("s3-io"),
-                NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
-                .channel(NioServerSocketChannel.class)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(acceptor)
                 .bind(address)

@@ -5,10 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import java.security.InvalidKeyException;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /** A Signature Version 4 key, derived from a secret for one day and region. */
 final class SigningKey {
+    private static final String ALGORITHM = "HmacSHA256";
+    /** Finding the algorithm's provider costs more than a signature does, so each is made with a copy of this. */
+    private static final Mac PROTOTYPE = prototype();
+
     private final String scope;
     private final byte[] key;
 
@@ -16,7 +25,7 @@ final class SigningKey {
     SigningKey(String secret, String scope) {
         byte[] derived = ("AWS4" + secret).getBytes(UTF_8);
         for (String step : Splitter.on('/').split(scope)) {
-            derived = Hashing.hmacSha256(derived).hashString(step, UTF_8).asBytes();
+            derived = hmac(derived, step);
         }
         this.scope = scope;
         this.key = derived;
@@ -25,7 +34,7 @@ final class SigningKey {
     /** @param kind empty for a request, or the suffix that marks a chunk's or a trailer's signature */
     void verify(String kind, String timestamp, String subject, String signature) {
         String signed = "AWS4-HMAC-SHA256" + kind + "\n" + timestamp + "\n" + scope + "\n" + subject;
-        if (!same(Hashing.hmacSha256(key).hashBytes(signed.getBytes(UTF_8)).toString(), signature)) {
+        if (!same(HexFormat.of().formatHex(hmac(key, signed)), signature)) {
             throw S3Error.SIGNATURE_DOES_NOT_MATCH.because("the signature does not match what was sent");
         }
     }
@@ -38,5 +47,23 @@ final class SigningKey {
     /** Takes the same time wherever the two differ. */
     static boolean same(String expected, String given) {
         return MessageDigest.isEqual(expected.getBytes(UTF_8), given.getBytes(UTF_8));
+    }
+
+    private static byte[] hmac(byte[] key, String text) {
+        try {
+            Mac mac = (Mac) PROTOTYPE.clone();
+            mac.init(new SecretKeySpec(key, ALGORITHM));
+            return mac.doFinal(text.getBytes(UTF_8));
+        } catch (CloneNotSupportedException | InvalidKeyException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    private static Mac prototype() {
+        try {
+            return Mac.getInstance(ALGORITHM);
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -16,6 +17,7 @@ import java.util.function.UnaryOperator;
 /** A store in memory that counts what is listed, and lets a test act before each write or read. */
 final class WatchedStore implements ObjectStore {
     final AtomicLong listedObjects = new AtomicLong();
+    final AtomicLong begunPuts = new AtomicLong();
     volatile Runnable beforePut = () -> {};
     volatile UnaryOperator<InputStream> onRead = content -> content;
 
@@ -25,6 +27,12 @@ final class WatchedStore implements ObjectStore {
     public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
         beforePut.run();
         return objects.put(key, content, md5);
+    }
+
+    @Override
+    public CompletableFuture<StoredObject> beginPut(String key, byte[] content, ByteString md5) {
+        begunPuts.incrementAndGet();
+        return ObjectStore.super.beginPut(key, content, md5);
     }
 
     @Override
