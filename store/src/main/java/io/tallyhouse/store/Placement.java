@@ -8,10 +8,12 @@ import com.google.common.hash.Hashing;
 import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterMap;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.store.format.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ final class Placement {
     private final Set<Holders> holderSets;
     private final Set<String> nodes;
     private final long version;
+    private final Map<String, HeldGroups> heldByNode = new ConcurrentHashMap<>();
 
     Placement(ClusterMap map) {
         assignments = map.placementGroups();
@@ -59,7 +62,7 @@ final class Placement {
     }
 
     int groupOf(String key) {
-        return Math.floorMod(Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt(), groups.size());
+        return HeldGroups.groupOf(HeldGroups.hashOf(key), groups.size());
     }
 
     Holders holders(int group) {
@@ -79,6 +82,13 @@ final class Placement {
         return holderSets.stream()
                 .flatMap(holders -> holders.members().stream())
                 .collect(Collectors.toUnmodifiableSet());
+    }
+
+    HeldGroups heldBy(String node) {
+        return heldByNode.computeIfAbsent(
+                node,
+                _ -> HeldGroups.of(
+                        groups.size(), group -> groups.get(group).all().contains(node)));
     }
 
     List<Holders> holderSetsOf(String node) {

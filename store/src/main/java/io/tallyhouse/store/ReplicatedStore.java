@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.SizedVersion;
@@ -55,6 +56,11 @@ final class ReplicatedStore implements ObjectStore {
         }
         Staged staged = coordinator.uploader().stageInline(key, content).withMd5(md5);
         return new Put(coordinator, offers, key, staged).whenDone().thenApply(write -> describe(key, write));
+    }
+
+    @Override
+    public HeldGroups heldHere() {
+        return coordinator.placement().heldBy(coordinator.peers().self());
     }
 
     @Override

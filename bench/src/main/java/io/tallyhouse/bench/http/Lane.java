@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -132,6 +133,7 @@ final class Lane {
                     response.status().code(),
                     response.headers().get(Rest.LEADER_HEADER),
                     response.headers().get(UploadReceipts.HEADER),
+                    response.headers().get(HeldGroups.HEADER),
                     ByteBufUtil.getBytes(response.content())));
             if (HttpUtil.isKeepAlive(response)) {
                 idle.push(this);

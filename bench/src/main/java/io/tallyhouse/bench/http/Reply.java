@@ -7,11 +7,15 @@ import org.jspecify.annotations.Nullable;
 /** What came of one request. The two statuses below 100 are ours. */
 @SuppressWarnings("ArrayRecordComponent")
 public record Reply(
-        int status, @Nullable String leader, @Nullable String receipt, byte[] body) {
+        int status,
+        @Nullable String leader,
+        @Nullable String receipt,
+        @Nullable String heldGroups,
+        byte[] body) {
     /** It certainly did not reach the server. */
-    public static final Reply NOT_SENT = new Reply(1, null, null, new byte[0]);
+    public static final Reply NOT_SENT = new Reply(1, null, null, null, new byte[0]);
     /** It was sent, and the connection broke or stayed silent. */
-    public static final Reply LOST = new Reply(2, null, null, new byte[0]);
+    public static final Reply LOST = new Reply(2, null, null, null, new byte[0]);
 
     public boolean isSuccess() {
         return status == 200;

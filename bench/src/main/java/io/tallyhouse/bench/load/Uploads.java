@@ -6,6 +6,8 @@ import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.http.ObjectCall;
 import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.http.UploadRoutes;
+import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import java.time.Duration;
@@ -14,12 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a plan's files in the store, signed with their tables' vended credentials. */
+/** Puts a plan's files in the store, signed with their tables' vended credentials and routed as the Java client does. */
 final class Uploads {
     private static final int ATTEMPTS = 20;
     private static final Duration PAUSE = Duration.ofMillis(250);
 
     private final Driver driver;
+    private final UploadRoutes routes = new UploadRoutes();
     private final int firstFile;
     private final int[] sizeBytes;
     private final @Nullable String[] receipts;
@@ -52,8 +55,13 @@ final class Uploads {
     Supplier<CompletableFuture<Reply>> prepare(Table table, EventFile file) {
         byte[] content = file.parquet();
         sizeBytes[file.serial() - firstFile] = content.length;
-        ObjectCall put = ObjectCall.put(table.storage().keys(), file.location(table.location()), content);
+        StorageKeys keys = table.storage().keys();
+        String location = file.location(table.location());
+        ObjectCall put = ObjectCall.put(routes.frontFor(keys.endpoints(), location), keys, location, content);
         return () -> put.send(driver).thenApply(reply -> {
+            if (reply.heldGroups() != null) {
+                routes.learn(put.front(), reply.heldGroups());
+            }
             if (keepsReceipts) {
                 receipts[file.serial() - firstFile] = reply.receipt();
             }

@@ -27,6 +27,7 @@ public final class Nodes implements AutoCloseable {
     private final InstantSource clock;
     private final Map<URI, Long> suspectsByProbeNanos = new ConcurrentHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
+    private final UploadRoutes uploadRoutes = new UploadRoutes();
     private volatile boolean closed;
 
     public Nodes(Timeouts timeouts) {
@@ -45,6 +46,10 @@ public final class Nodes implements AutoCloseable {
 
     public InstantSource clock() {
         return clock;
+    }
+
+    public UploadRoutes uploadRoutes() {
+        return uploadRoutes;
     }
 
     /** Returns a successful reply from one of {@code urls}, or throws a {@code RequestException}. */

@@ -15,6 +15,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.model.store.RangedInputStream;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
@@ -102,10 +103,11 @@ public final class Storage {
     }
 
     private void put(String location, BodyPublisher content, HashCode crc32c) {
-        send("PUT", location, checksumHeader(crc32c), content, content.contentLength())
-                .headers()
-                .firstValue(UploadReceipts.HEADER)
-                .ifPresent(receipt -> keepReceipt(location, receipt));
+        HttpResponse<byte[]> reply = send("PUT", location, checksumHeader(crc32c), content, content.contentLength());
+        reply.headers().firstValue(UploadReceipts.HEADER).ifPresent(receipt -> keepReceipt(location, receipt));
+        reply.headers()
+                .firstValue(HeldGroups.HEADER)
+                .ifPresent(held -> nodes.uploadRoutes().learn(reply.uri(), held));
     }
 
     private synchronized void keepReceipt(String location, String receipt) {
@@ -159,7 +161,7 @@ public final class Storage {
         Exchange exchange = new Exchange(
                 Resend.FREELY,
                 Exchange.timeToMove(bytes),
-                null,
+                nodes.uploadRoutes().frontFor(current.endpoints(), location),
                 endpoint -> {
                     URI object = URI.create(endpoint + route.path());
                     HttpRequest.Builder request = HttpRequest.newBuilder(object).method(method, body);

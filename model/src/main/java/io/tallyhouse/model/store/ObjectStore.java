@@ -47,6 +47,11 @@ public interface ObjectStore {
                 () -> put(key, new ByteArrayInputStream(content), () -> md5), Thread::startVirtualThread);
     }
 
+    /** The keys that are cheapest to put through this node. It never blocks. */
+    default HeldGroups heldHere() {
+        return HeldGroups.ALL;
+    }
+
     /** One answer a key, in order. An object that is reported is safe to commit. */
     List<Optional<StoredObject>> statAll(List<String> keys);
 

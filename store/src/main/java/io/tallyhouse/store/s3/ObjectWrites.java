@@ -1,19 +1,20 @@
 package io.tallyhouse.store.s3;
 
-import com.google.common.primitives.Ints;
-import java.io.UncheckedIOException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** PutObject. */
@@ -66,7 +67,11 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
     }
 
     /** Clients check the MD5, also when the key already held these bytes with none. */
-    private static void acknowledge(Call call, Payload payload, ByteString md5) {
+    private void acknowledge(Call call, Payload payload, ByteString md5) {
+        HeldGroups held = store.heldHere();
+        if (!held.holds(call.key())) {
+            call.exchange().replyHeaders().set(HeldGroups.HEADER, held.text());
+        }
         payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, ETags.of(md5)));
         call.exchange().send(HttpResponseStatus.OK);
     }

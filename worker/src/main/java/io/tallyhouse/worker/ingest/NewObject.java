@@ -4,6 +4,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.ByteArrayInputStream;
@@ -11,6 +12,9 @@ import org.apache.iceberg.util.UUIDUtil;
 
 /** A data file that has passed every check, and is not stored yet. */
 final class NewObject {
+    /** A node may hold nothing. */
+    private static final int MOST_DRAWS = 32;
+
     private final FileEntry entry;
     private final byte[] content;
 
@@ -19,8 +23,14 @@ final class NewObject {
         this.content = content;
     }
 
-    static String newLocation(TableId table) {
-        return TablePaths.uri(table, "data/" + UUIDUtil.generateUuidV7() + ".parquet");
+    /** Draws names until one is held, since putting that saves a round trip. */
+    static String newLocation(TableId table, HeldGroups held) {
+        for (int draws = 1; ; draws++) {
+            String path = "data/" + UUIDUtil.generateUuidV7() + ".parquet";
+            if (draws == MOST_DRAWS || held.holds(TablePaths.key(table, path))) {
+                return TablePaths.uri(table, path);
+            }
+        }
     }
 
     FileEntry entry() {

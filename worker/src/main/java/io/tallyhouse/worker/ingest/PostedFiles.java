@@ -9,10 +9,12 @@ import io.tallyhouse.data.parquet.PostedFooter;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.store.HeldGroups;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.parquet.format.SchemaElement;
 
 /** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
@@ -44,10 +46,12 @@ final class PostedFiles implements AutoCloseable {
     private final Encoders checkers = new Encoders(CHECKING_THREADS);
     private final Encoders rewriters = new Encoders(REWRITING_THREADS);
     private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS);
+    private final Supplier<HeldGroups> heldHere;
     private final Counter kept;
     private final Counter rewritten;
 
-    PostedFiles(MeterRegistry metrics) {
+    PostedFiles(Supplier<HeldGroups> heldHere, MeterRegistry metrics) {
+        this.heldHere = heldHere;
         kept = metrics.counter("tallyhouse.ingest.files.kept");
         rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");
     }
@@ -57,7 +61,7 @@ final class PostedFiles implements AutoCloseable {
                 table,
                 content,
                 footer -> shape(table, layout, footer)
-                        .describe(footer, NewObject.newLocation(table))
+                        .describe(footer, NewObject.newLocation(table, heldHere.get()))
                         .map(file -> new NewObject(FileEntries.of(table, layout, file), content)));
         List<NewObject> files = whole.map(List::of)
                 .orElseGet(() -> rewriters.run(
