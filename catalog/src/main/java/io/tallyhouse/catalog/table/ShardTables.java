@@ -17,6 +17,7 @@ import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.EditCheck;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.NameHistory;
@@ -152,7 +153,8 @@ final class ShardTables implements Tables {
 
     @Override
     public FilePage changes(TableId table, ChangeScan scan) {
-        return shards.read(query(target(table)).setChanges(scan)).getFiles();
+        return FilePages.parse(
+                shards.read(query(target(table)).setChanges(scan)).getEncodedFiles());
     }
 
     @Override

@@ -33,10 +33,12 @@ final class CommitCostTest {
 
     @Test
     void otherTablesDoNotChangeWhatACommitCosts() {
+        EventsTable twin = new EventsTable(KEEP_ALL);
+        appendMany(twin, 200);
+        MemoryRows.Cost alone = costOfCommit(twin, "a");
+
         EventsTable table = new EventsTable(KEEP_ALL);
         appendMany(table, 200);
-        MemoryRows.Cost alone = costOfCommit(table, "a");
-
         DefinitionChange wide = wideDefinition();
         for (int each = 0; each < MANY; each++) {
             table.memory.createTable(1 + each % 3, wide);

@@ -8,6 +8,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -74,6 +76,11 @@ final class EventsTable {
 
     static RequestKey key(String text) {
         return RequestKey.newBuilder().setKey(text).setFingerprint(1).build();
+    }
+
+    /** A UUIDv7. */
+    static String timedKey(long timeMs, long rest) {
+        return new UUID(timeMs << 16 | 0x7000, rest).toString();
     }
 
     static void assertRefused(Failure expected, String messagePart, Runnable request) {
@@ -155,6 +162,21 @@ final class EventsTable {
         List<FileEntry> files = new ArrayList<>();
         do {
             FilePage page = catalog.tables().files(TableRef.byId(id), scan.build());
+            files.addAll(page.getFilesList());
+            scan.setPageToken(page.getNextPageToken());
+        } while (!scan.getPageToken().isEmpty());
+        return files;
+    }
+
+    List<FileEntry> changes(ChangeScan.Direction direction, long after, long through, int pageSize) {
+        ChangeScan.Builder scan = ChangeScan.newBuilder()
+                .setDirection(direction)
+                .setAfterSnapshot(after)
+                .setThroughSnapshot(through)
+                .setLimit(pageSize);
+        List<FileEntry> files = new ArrayList<>();
+        do {
+            FilePage page = catalog.tables().changes(id, scan.build());
             files.addAll(page.getFilesList());
             scan.setPageToken(page.getNextPageToken());
         } while (!scan.getPageToken().isEmpty());

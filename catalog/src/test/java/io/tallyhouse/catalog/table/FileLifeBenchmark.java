@@ -4,9 +4,26 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.*;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.BoundOrder;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.ChangeScan;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,8 +102,10 @@ public final class FileLifeBenchmark {
                 Definitions.first(schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), properties);
         for (int serial = 1; serial <= count; serial++) {
             TableId id = new TableId(1 + serial % 10, 1, serial);
-            TableName name =
-                    TableName.newBuilder().addNamespace("db").setName("t" + serial).build();
+            TableName name = TableName.newBuilder()
+                    .addNamespace("db")
+                    .setName("t" + serial)
+                    .build();
             shards.lifecycle().create(id, Optional.of(name), false, definition, 1);
             tables.add(new TableRef(id, name));
         }
@@ -106,7 +125,9 @@ public final class FileLifeBenchmark {
             claim(Upkeep.Chore.COMPACT).forEach(this::compact);
             claim(Upkeep.Chore.COMPACT_CROWDED).forEach(this::compact);
             shard.enter("3 expire and doom");
-            while (shards.tidy(1)) {}
+            for (boolean due = true; due; ) {
+                due = shards.tidy(1);
+            }
             shard.enter("4 collect");
             claim(Upkeep.Chore.COLLECT).forEach(this::collect);
         }
@@ -130,11 +151,15 @@ public final class FileLifeBenchmark {
     private void compact(TableId table) {
         TableRef byId = TableRef.byId(table);
         Head head = catalog.tables().head(byId);
-        ChangeScan.Builder added =
-                ChangeScan.newBuilder().setAfterSnapshot(head.getCompactedThrough()).setThroughSnapshot(head.getSnapshotId());
+        ChangeScan.Builder added = ChangeScan.newBuilder()
+                .setAfterSnapshot(head.getCompactedThrough())
+                .setThroughSnapshot(head.getSnapshotId())
+                .setWithoutStatistics(true);
         int changes = catalog.tables().changes(table, added.build()).getFilesCount();
         Pin pin = catalog.pins().pin(byId, OptionalLong.empty(), LEASE);
-        FileScan.Builder scan = FileScan.newBuilder().setPartition(PartitionId.getDefaultInstance());
+        FileScan.Builder scan = FileScan.newBuilder()
+                .setPartition(PartitionId.getDefaultInstance())
+                .setWithoutStatistics(true);
         List<String> small = catalog.tables().files(byId, scan.build()).getFilesList().stream()
                 .map(FileEntry::getPath)
                 .filter(path -> !path.startsWith(TablePaths.COMPACTED))
@@ -147,7 +172,8 @@ public final class FileLifeBenchmark {
                         .setOperation(Operation.REPLACE)
                         .addAllRemove(small)
                         .addAdd(file(TablePaths.COMPACTED, 4L * small.size())));
-        catalog.upkeep().finishCompaction(table, head.getSnapshotId(), Optional.empty(), OptionalLong.of(pin.getNumber()));
+        catalog.upkeep()
+                .finishCompaction(table, head.getSnapshotId(), Optional.empty(), OptionalLong.of(pin.getNumber()));
         compacted += small.size();
     }
 
@@ -219,7 +245,8 @@ public final class FileLifeBenchmark {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
                 if (Files.readString(thread.resolve("comm")).startsWith("rocksdb")) {
-                    nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+                    nanos += Long.parseLong(
+                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.table.state.TableMachine;
@@ -16,7 +17,6 @@ import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Members;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -95,7 +95,8 @@ final class MeteredShard implements Groups, AutoCloseable {
     public CompletableFuture<ByteString> query(int group, ByteString query) {
         LogPosition position = new LogPosition(store.applied().getIndex(), logTimeMs, wallTimeMs());
         try (RowSnapshot rows = metered("storing before reads", store::snapshot).join()) {
-            return metered(phase + ", reading", () -> rows.read(view -> new CountingMachine().query(query, position, view)));
+            return metered(
+                    phase + ", reading", () -> rows.read(view -> new CountingMachine().query(query, position, view)));
         }
     }
 

@@ -20,11 +20,10 @@ class NarrowingTest {
 
     @Test
     void aRemovedValueLeavesTheBoundsWhichHoldEveryLiveFileMeanwhile() {
-        table.append(IntStream.range(0, 200)
+        table.append(IntStream.concat(IntStream.range(0, 200), IntStream.of(777))
                 .mapToObj(value -> table.data("f" + value, 2, value, value))
                 .toArray(FileEntry[]::new));
-        table.append(table.data("secret", 2, 777, 777));
-        remove("secret");
+        remove("f777");
 
         assertThat(table.memory.tidyOnce()).isTrue();
         table.append(table.data("behind the walk", 1, -5, 3));
@@ -38,6 +37,15 @@ class NarrowingTest {
         table.memory.advance(Duration.ofSeconds(3));
         table.memory.tidy();
         assertThat(bounds()).containsExactly(-5L, 198L);
+    }
+
+    @Test
+    void aValueThatWasOnlyEverInTheTailLeavesTheBoundsWithItsFile() {
+        table.append(table.data("kept", 2, 1, 5));
+        table.append(table.data("secret", 2, 777, 777));
+        assertThat(bounds()).containsExactly(1L, 777L);
+        remove("secret");
+        assertThat(bounds()).containsExactly(1L, 5L);
     }
 
     private void remove(String path) {

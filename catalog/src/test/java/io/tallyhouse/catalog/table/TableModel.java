@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.common.collect.Sets;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
@@ -17,6 +18,13 @@ import java.util.stream.LongStream;
 /** What a table should do, said as plainly as possible: every snapshot is a whole set of files, kept for ever. */
 final class TableModel {
     record Lease(long snapshotId, long endMs) {}
+
+    /** A file over one stretch of the history. It is live if {@code removed} is zero. */
+    record Entry(String path, long added, long removed) {
+        static Entry of(FileEntry file) {
+            return new Entry(file.getPath(), file.getAddedSnapshot(), file.getRemovedSnapshot());
+        }
+    }
 
     static final int MAX_SNAPSHOTS = 6;
     static final long MAX_AGE_MS = Duration.ofHours(10).toMillis();
@@ -59,6 +67,26 @@ final class TableModel {
                 .filter(this::isReadable)
                 .forEach(id -> needed.addAll(files(id).keySet()));
         return needed;
+    }
+
+    /** Every stretch that some file has had. */
+    List<Entry> entries() {
+        List<Entry> entries = new ArrayList<>();
+        Map<String, Long> since = new TreeMap<>();
+        for (int id = 1; id <= head(); id++) {
+            long snapshotId = id;
+            for (String gone : Sets.difference(files(id - 1).keySet(), files(id).keySet())) {
+                entries.add(new Entry(gone, since.remove(gone), id));
+            }
+            files(id).keySet().forEach(path -> since.putIfAbsent(path, snapshotId));
+        }
+        since.forEach((path, added) -> entries.add(new Entry(path, added, 0)));
+        return entries;
+    }
+
+    boolean isNeeded(Entry entry) {
+        return LongStream.range(entry.added(), entry.removed() == 0 ? head() + 1 : entry.removed())
+                .anyMatch(this::isReadable);
     }
 
     void advance(long millis) {

@@ -5,14 +5,17 @@ import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.FileTotals;
+import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.Pin;
@@ -20,13 +23,20 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Totals;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.StoredObject;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,8 +51,10 @@ final class TableModelTest {
             "history.expire.max-snapshot-age-ms", Long.toString(TableModel.MAX_AGE_MS)));
     private final Catalog catalog = table.catalog;
     private final Map<Commit, Long> resendable = new LinkedHashMap<>();
+    private final Map<String, FileEntry> uploaded = new HashMap<>();
     private Random random;
     private int uploads;
+    private int keys;
 
     static IntStream seeds() {
         return IntStream.range(0, 120);
@@ -73,7 +85,11 @@ final class TableModelTest {
     }
 
     private void step() {
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(22)) {
+            case 16, 17, 18 -> compact();
+            case 19 -> collectSome();
+            case 20 -> addKnownFile();
+            case 21 -> checkChanges(false);
             case 0, 1, 2 -> append();
             case 3, 4, 5, 6, 7 -> changeAfterReading();
             case 8 -> resend();
@@ -89,7 +105,113 @@ final class TableModelTest {
                 table.collect();
                 followFloor();
                 assertThat(table.storedPaths()).containsExactlyInAnyOrderElementsOf(model.neededPaths());
+                checkChanges(true);
             }
+        }
+    }
+
+    /** Appends to one day, with other things between, and then replaces most of its files. */
+    private void compact() {
+        int day = random.nextInt(3);
+        for (int count = random.nextInt(8); count > 0; count--) {
+            attempt(Commit.newBuilder().addSnapshots(draft(Operation.APPEND, List.of(upload(day)))), false);
+            switch (random.nextInt(12)) {
+                case 0 -> pin();
+                case 1 -> tagOrUntag();
+                case 2 -> append();
+                default -> {}
+            }
+        }
+        long read = Math.max(0, model.head() - random.nextInt(3));
+        FileEntry output = upload(day);
+        String[] inputs = model.files(read).values().stream()
+                .filter(file -> TableModel.isData(file) && file.getPartition().equals(output.getPartition()))
+                .filter(_ -> random.nextInt(8) > 0)
+                .limit(100)
+                .map(FileEntry::getPath)
+                .toArray(String[]::new);
+        SnapshotDraft.Builder draft =
+                draft(inputs.length == 0 ? Operation.APPEND : Operation.REPLACE, List.of(output), inputs);
+        attempt(Commit.newBuilder().setReadSnapshotId(read).addSnapshots(draft), model.conflicts(read, draft.build()));
+    }
+
+    /** Leaves a collection half done, and has the audit's list agree with the collector's. */
+    private void collectSome() {
+        table.memory.tidy();
+        followFloor();
+        List<ObjectVersion> deleted = catalog.upkeep().doomed(table.id, 1 + random.nextInt(20)).stream()
+                .filter(_ -> random.nextBoolean())
+                .toList();
+        catalog.upkeep()
+                .forget(
+                        table.id,
+                        deleted.stream()
+                                .map(object -> new ObjectVersion(object.key(), object.writeId() + 1))
+                                .toList(),
+                        true);
+        checkObjects();
+        table.memory.store().deleteAll(deleted);
+        catalog.upkeep().forget(table.id, deleted, true);
+        catalog.upkeep().forget(table.id, deleted, true);
+        checkObjects();
+    }
+
+    private void checkObjects() {
+        List<Inventory.KnownObject> known = new ArrayList<>();
+        for (String after = table.id.keyPrefix();
+                ;
+                after = known.getLast().version().key()) {
+            if (!known.addAll(catalog.inventory().objects(table.id, after, 1 + random.nextInt(200)))) {
+                break;
+            }
+        }
+        assertThat(known.stream().map(Inventory.KnownObject::version).toList())
+                .isEqualTo(table.memory.store().list(table.id.keyPrefix(), "", Integer.MAX_VALUE).stream()
+                        .map(StoredObject::version)
+                        .toList());
+        Set<String> needed = model.neededPaths();
+        Set<ObjectVersion> doomed = Set.copyOf(catalog.upkeep().doomed(table.id, 0));
+        for (Inventory.KnownObject object : known) {
+            boolean garbage =
+                    !needed.contains(TablePaths.pathOfKey(object.version().key()));
+            assertThat(object.doomed()).isEqualTo(garbage);
+            assertThat(doomed.contains(object.version())).isEqualTo(garbage);
+        }
+        assertThat(table.memory.census(1).getDoomedObjects()).isEqualTo(doomed.size());
+    }
+
+    /** Whatever the store still has is known to the table: live, removed or doomed. */
+    private void addKnownFile() {
+        List<String> stored = table.storedPaths();
+        assertThat(catalog.upkeep()
+                        .unknownKeys(table.id, Lists.transform(stored, path -> TablePaths.key(table.id, path))))
+                .isEmpty();
+        for (int tries = Math.min(10, stored.size()); tries > 0; tries--) {
+            FileEntry file = uploaded.get(stored.get(random.nextInt(stored.size())));
+            if (file != null) {
+                assertRefused(Failure.INVALID, "already added", () -> table.append(file));
+            }
+        }
+    }
+
+    /** @param collected no garbage is left, so nothing more than what is needed may be listed */
+    private void checkChanges(boolean collected) {
+        long after = random.nextLong(model.head() + 1);
+        long through = random.nextBoolean() ? model.head() : after + random.nextInt(20);
+        for (ChangeScan.Direction direction : List.of(ChangeScan.Direction.ADDED, ChangeScan.Direction.REMOVED)) {
+            ToLongFunction<TableModel.Entry> changedAt =
+                    direction == ChangeScan.Direction.ADDED ? TableModel.Entry::added : TableModel.Entry::removed;
+            Set<TableModel.Entry> all = model.entries().stream()
+                    .filter(entry -> changedAt.applyAsLong(entry) > after && changedAt.applyAsLong(entry) <= through)
+                    .collect(Collectors.toSet());
+            Set<TableModel.Entry> needed = Sets.filter(all, model::isNeeded);
+            List<TableModel.Entry> listed = Lists.transform(
+                    table.changes(direction, after, through, 1 + random.nextInt(1 + all.size())), TableModel.Entry::of);
+            assertThat(listed).isSortedAccordingTo(Comparator.comparingLong(changedAt));
+            assertThat(Set.copyOf(listed)).hasSameSizeAs(listed);
+            assertThat(Sets.difference(needed, Set.copyOf(listed))).isEmpty();
+            assertThat(Sets.difference(Set.copyOf(listed), collected ? needed : all))
+                    .isEmpty();
         }
     }
 
@@ -130,7 +252,7 @@ final class TableModelTest {
     }
 
     private void attempt(Commit.Builder commit, boolean conflicts) {
-        commit.addKeys(key("key-" + nextPath()));
+        commit.addKeys(key(nextKey()));
         if (!conflicts) {
             model.apply(commit.getSnapshots(0));
             assertThat(table.commit(commit)).isEqualTo(model.head());
@@ -268,7 +390,20 @@ final class TableModelTest {
     }
 
     private FileEntry upload(int day) {
-        return table.data(nextPath(), day, 0, 9);
+        FileEntry file = table.data(nextPath(), day, 0, 9);
+        uploaded.put(file.getPath(), file);
+        return file;
+    }
+
+    /** Most carry a time, and of those most are in order. */
+    private String nextKey() {
+        long nowMs = table.memory.groups().clock().millis();
+        long timeMs = switch (random.nextInt(20)) {
+            case 0, 1, 2 -> nowMs - random.nextInt(50);
+            case 3 -> nowMs + random.nextInt(20) / 19 * 600_000L;
+            default -> nowMs - 50 + (keys += random.nextInt(3)) % 1_000;
+        };
+        return random.nextInt(5) == 0 ? "key-" + nextPath() : EventsTable.timedKey(timeMs, random.nextLong());
     }
 
     private String nextPath() {

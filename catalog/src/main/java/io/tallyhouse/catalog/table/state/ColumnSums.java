@@ -27,6 +27,13 @@ final class ColumnSums {
         return statistics == null ? List.of() : statistics.getColumnsList();
     }
 
+    /** The stored row leaves the tail's files out. */
+    static ColumnSums withTail(TableView table) {
+        ColumnSums sums = new ColumnSums(stored(table));
+        Tail.read(table, 0, Long.MAX_VALUE).forEach(entry -> sums.add(entry.parse()));
+        return sums;
+    }
+
     void add(FileEntry file) {
         if (file.getKind() != FileKind.DATA) {
             return;

@@ -71,7 +71,8 @@ final class Edits {
     }
 
     private static boolean wants(TableView table, FileChoice read, byte[] entryKey) {
-        return read.skip(EntryKeys.partitionPrefix(entryKey)) == null && read.wants(Entries.byKey(table, entryKey));
+        return read.skip(EntryKeys.partitionPrefix(entryKey)) == null
+                && read.wants(EntrySketch.of(Entries.byKey(table, entryKey), read.fieldIds()));
     }
 
     private static void requireSnapshot(TableView table, long snapshotId) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.model.catalog.FileEntry;
 import java.util.Objects;
@@ -18,23 +19,31 @@ final class Entries {
         if (object == null || object.getLiveEntry().isEmpty()) {
             return null;
         }
-        Key key = table.key(RowKind.LIVE).add(object.getLiveEntry().toByteArray());
-        return new Live(table.require(key, FileEntry.parser()), object);
+        FileEntry file = table.find(liveKey(table, object), FileEntry.parser());
+        return file == null ? null : new Live(file, object);
     }
 
-    static FileEntry byKey(TableView table, byte[] entryKey) {
-        FileEntry live = table.find(table.key(RowKind.LIVE).add(entryKey), FileEntry.parser());
-        return live != null ? live : table.require(table.key(RowKind.REMOVED).add(entryKey), FileEntry.parser());
+    static boolean isLive(TableView table, PathRow object) {
+        return !object.getLiveEntry().isEmpty() && table.get(liveKey(table, object)) != null;
     }
 
-    static void add(TableEdit table, FileEntry file, PathRow.Builder object) {
-        byte[] entryKey = EntryKeys.of(file);
-        table.put(table.key(RowKind.LIVE).add(entryKey), file);
-        table.put(additionKey(table, file), entryKey);
+    /** For an entry that an index names. */
+    static ByteString byKey(TableView table, byte[] entryKey) {
+        return UnsafeByteOperations.unsafeWrap(Objects.requireNonNullElseGet(
+                table.get(table.key(RowKind.LIVE).add(entryKey)),
+                () -> table.get(table.key(RowKind.REMOVED).add(entryKey))));
+    }
+
+    /** Makes a file one that listings of changes find, which the tail does for its own. */
+    static void index(TableEdit table, byte[] entryKey) {
+        table.put(table.key(RowKind.ADDITION).add(EntryKeys.origin(entryKey)), entryKey);
+    }
+
+    static void add(TableEdit table, StoredEntry entry, String path, PathRow.Builder object) {
+        byte[] entryKey = entry.key();
+        table.put(table.key(RowKind.LIVE).add(entryKey), entry.encoded().toByteArray());
         KnownObjects.put(
-                table,
-                file.getPath(),
-                object.setEntries(object.getEntries() + 1).setLiveEntry(ByteString.copyFrom(entryKey)));
+                table, path, object.setEntries(object.getEntries() + 1).setLiveEntry(ByteString.copyFrom(entryKey)));
     }
 
     static void remove(TableEdit table, FileEntry live, long snapshotId) {
@@ -50,8 +59,12 @@ final class Entries {
         table.put(removalKey(table, removed), entryKey);
         KnownObjects.put(table, removed.getPath(), live.object().toBuilder().clearLiveEntry());
         Garbage.retireFile(table, entryKey, snapshotId);
+        countRemoved(table, 1, snapshotId);
+    }
+
+    static void countRemoved(TableEdit table, int files, long snapshotId) {
         table.row
-                .setRemovedFiles(table.row.getRemovedFiles() + 1)
+                .setRemovedFiles(table.row.getRemovedFiles() + files)
                 .setLastRemoval(Math.max(table.row.getLastRemoval(), snapshotId));
     }
 
@@ -73,11 +86,11 @@ final class Entries {
 
     private static void unlink(TableEdit table, FileEntry file, PathRow object) {
         table.delete(additionKey(table, file));
-        if (object.getEntries() == 1) {
-            KnownObjects.doom(table, file.getPath(), object);
-        } else {
-            KnownObjects.put(table, file.getPath(), object.toBuilder().setEntries(object.getEntries() - 1));
-        }
+        KnownObjects.dropEntry(table, file.getPath(), object);
+    }
+
+    private static Key liveKey(TableView table, PathRow object) {
+        return table.key(RowKind.LIVE).add(object.getLiveEntry().toByteArray());
     }
 
     private static PathRow pathRow(TableView table, FileEntry file) {

@@ -23,7 +23,7 @@ final class EntryKeys {
     private EntryKeys() {}
 
     static byte[] of(FileEntry file) {
-        return partition(file.getKind() == FileKind.DATA ? DATA : DELETES, file.getSpecId(), file.getPartition())
+        return partition(file)
                 .addLong(file.getAddedSnapshot())
                 .addInt(file.getOrdinal())
                 .bytes();
@@ -46,6 +46,24 @@ final class EntryKeys {
 
     static long addedSnapshot(byte[] entryKey) {
         return Key.longAt(entryKey, entryKey.length - ORIGIN_BYTES);
+    }
+
+    /** The adding snapshot and the ordinal, which order files as they were added. */
+    static byte[] origin(byte[] entryKey) {
+        return Key.tail(entryKey, entryKey.length - ORIGIN_BYTES);
+    }
+
+    static int compareOrigins(byte[] left, byte[] right) {
+        return Arrays.compareUnsigned(
+                left, left.length - ORIGIN_BYTES, left.length, right, right.length - ORIGIN_BYTES, right.length);
+    }
+
+    static byte[] partitionPrefix(FileEntry file) {
+        return partition(file).bytes();
+    }
+
+    private static Key partition(FileEntry file) {
+        return partition(file.getKind() == FileKind.DATA ? DATA : DELETES, file.getSpecId(), file.getPartition());
     }
 
     static int group(byte[] partitionPrefix) {

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -31,6 +32,33 @@ final class EntrySketch {
             throw new IllegalStateException("a file's entry is damaged", damage);
         }
         return sketch.build();
+    }
+
+    /** The same entry without its columns and split offsets. */
+    static ByteString withoutStatistics(ByteString encoded) {
+        byte[] kept = new byte[encoded.size()];
+        int length = 0;
+        CodedInputStream in = encoded.newCodedInput();
+        try {
+            // What lies between the fields that are left out is copied in one piece.
+            for (int from = 0, at = 0, tag = -1; tag != 0; at = in.getTotalBytesRead()) {
+                tag = in.readTag();
+                int field = WireFormat.getTagFieldNumber(tag);
+                if (tag != 0) {
+                    in.skipField(tag);
+                }
+                if (tag == 0
+                        || field == FileEntry.COLUMNS_FIELD_NUMBER
+                        || field == FileEntry.SPLIT_OFFSETS_FIELD_NUMBER) {
+                    encoded.substring(from, at).copyTo(kept, length);
+                    length += at - from;
+                    from = in.getTotalBytesRead();
+                }
+            }
+        } catch (IOException damage) {
+            throw new IllegalStateException("a file's entry is damaged", damage);
+        }
+        return UnsafeByteOperations.unsafeWrap(kept, 0, length);
     }
 
     private static void readOffsets(CodedInputStream in, FileEntry.Builder sketch) throws IOException {

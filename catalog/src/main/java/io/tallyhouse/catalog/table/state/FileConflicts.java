@@ -1,11 +1,13 @@
 package io.tallyhouse.catalog.table.state;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.catalog.table.proto.FileChanges;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one part of a commit's files against the table, and against what was committed since the writer read it. */
 final class FileConflicts {
@@ -48,7 +51,7 @@ final class FileConflicts {
         FileEntry file = addition.getFile();
         PathRow known = table.path(file.getPath());
         if (addition.getRevived()) {
-            if (known == null || known.getDoomed() || !known.getLiveEntry().isEmpty()) {
+            if (known == null || Entries.isLive(table, known) || KnownObjects.isDoomed(table, known)) {
                 throw Failure.CONFLICT.because("file '%s' can no longer be restored".formatted(file.getPath()));
             }
             return;
@@ -69,20 +72,21 @@ final class FileConflicts {
         }
     }
 
-    Entries.Live checkRemoval(String path) {
-        Entries.Live live = requireLive(path, "remove");
-        FileEntry file = live.file();
+    /** @param live the head's file at that path, if it has one */
+    FileEntry checkRemoval(String path, @Nullable FileEntry live) {
+        FileEntry file = requireLive(path, live, "remove");
         if (isReplace() && file.getAddedSnapshot() <= Leases.reservedThrough(table)) {
             throw Failure.CONFLICT.because("cannot replace '%s': a running write has reserved it".formatted(path));
         }
         if (file.getKind() == FileKind.DATA) {
             noteRewritten(file);
         }
-        return live;
+        return file;
     }
 
     void checkReference(FileChanges.Reference reference) {
-        FileEntry file = requireLive(reference.getPath(), "delete rows from").file();
+        Entries.Live live = Entries.findLive(table, reference.getPath());
+        FileEntry file = requireLive(reference.getPath(), live == null ? null : live.file(), "delete rows from");
         if (file.getKind() != FileKind.DATA || !partitionOf(file).equals(reference.getPartition())) {
             throw Failure.INVALID.because("position deletes name '%s', which is not a data file in their partition"
                     .formatted(file.getPath()));
@@ -129,11 +133,18 @@ final class FileConflicts {
         if (!History.isReadable(table, readSnapshot)) {
             throw conflict("files were removed, and that snapshot has expired,");
         }
-        byte[] from = table.key(RowKind.REMOVAL).addLong(readSnapshot + 1).bytes();
-        for (Row removal : later(from, table.key(RowKind.REMOVAL).end())) {
-            if (EntryKeys.addedSnapshot(removal.value()) <= readSnapshot
-                    && blindlyDeleted.contains(ByteString.copyFrom(EntryKeys.partitionPrefix(removal.value())))) {
-                throw conflict("a file that its position deletes may name was removed");
+        try (Changes removals = new Changes(
+                table,
+                ChangeScan.Direction.REMOVED,
+                Longs.toByteArray(readSnapshot + 1),
+                table.head().getSnapshotId())) {
+            for (Changes.Change removal = removals.next(); removal != null; removal = removals.next()) {
+                countLater(1);
+                if (EntryKeys.addedSnapshot(removal.entryKey()) <= readSnapshot
+                        && blindlyDeleted.contains(
+                                ByteString.copyFrom(EntryKeys.partitionPrefix(removal.entryKey())))) {
+                    throw conflict("a file that its position deletes may name was removed");
+                }
             }
         }
     }
@@ -169,16 +180,19 @@ final class FileConflicts {
 
     private List<Row> later(byte[] from, byte[] to) {
         List<Row> rows = table.take(from, to, MAX_LATER_CHANGES + 1 - laterChanges);
-        laterChanges += rows.size();
-        if (laterChanges > MAX_LATER_CHANGES) {
-            throw conflict("too much has changed");
-        }
+        countLater(rows.size());
         return rows;
     }
 
-    private Entries.Live requireLive(String path, String verb) {
-        Entries.Live live = Entries.findLive(table, path);
-        if (live != null && live.file().getAddedSnapshot() <= readSnapshot) {
+    private void countLater(int changes) {
+        laterChanges += changes;
+        if (laterChanges > MAX_LATER_CHANGES) {
+            throw conflict("too much has changed");
+        }
+    }
+
+    private FileEntry requireLive(String path, @Nullable FileEntry live, String verb) {
+        if (live != null && live.getAddedSnapshot() <= readSnapshot) {
             return live;
         }
         // With nothing removed since, the file was never in the snapshot, and a retry would not help.

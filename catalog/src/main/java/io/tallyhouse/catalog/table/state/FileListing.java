@@ -90,7 +90,7 @@ final class FileListing {
             ByteString file = cursor.encodedEntry();
             if ((cursor.isLive() && undecided.isEmpty())
                     || isWanted(EntrySketch.of(file, fieldIds), snapshotId, undecided)) {
-                page.addFiles(file);
+                page.addFiles(scan.getWithoutStatistics() ? EntrySketch.withoutStatistics(file) : file);
                 budget.take(file.size());
             } else {
                 budget.skip();

@@ -18,6 +18,8 @@ import java.util.OptionalLong;
 final class Garbage {
     /** The subject is an entry key. */
     private static final byte FILE = 'f';
+    /** It has no subject, since a snapshot makes one run at most. */
+    private static final byte RUN = 'u';
     /** The subject is a path. */
     private static final byte OBJECT = 'o';
     /** The subject is a rendering's key. */
@@ -30,6 +32,10 @@ final class Garbage {
 
     static void retireFile(TableEdit table, byte[] entryKey, long removedSnapshot) {
         retire(table, thing(removedSnapshot, FILE, entryKey));
+    }
+
+    static void retireRun(TableEdit table, long removedSnapshot) {
+        retire(table, thing(removedSnapshot, RUN, TableEdit.NO_VALUE));
     }
 
     /** @param version if not zero, the thing goes with this version of the definition at the latest */
@@ -96,14 +102,17 @@ final class Garbage {
         int limit = budget.filesLeft();
         List<Row> waiting = table.take(table.key(RowKind.WAITING).addLong(released.number()), limit);
         for (Row thing : waiting) {
+            if (budget.isSpent()) {
+                return;
+            }
             table.delete(thing);
-            judgeOne(table, Key.tail(thing.suffix(), Long.BYTES), true);
+            budget.spend(judgeOne(table, Key.tail(thing.suffix(), Long.BYTES), true));
         }
         if (waiting.size() < limit) {
             table.delete(released);
             table.row.setReleasedSnapshots(table.row.getReleasedSnapshots() - 1);
         }
-        budget.spend(1 + waiting.size() * StepBudget.FILE);
+        budget.spend(1);
     }
 
     private static void judgeRetired(TableEdit table, StepBudget budget) {
@@ -117,13 +126,16 @@ final class Garbage {
                 return;
             }
             table.delete(thing);
-            judgeOne(table, thing.suffix(), true);
-            budget.spend(StepBudget.FILE);
+            budget.spend(judgeOne(table, thing.suffix(), true));
         }
     }
 
-    /** @param holdersNeedIt false for a rendering that no holder of its snapshot can still ask for */
-    private static void judgeOne(TableEdit table, byte[] thing, boolean holdersNeedIt) {
+    /**
+     * Returns what it cost, which is never less than a file's share of the budget.
+     *
+     * @param holdersNeedIt false for a rendering that no holder of its snapshot can still ask for
+     */
+    private static int judgeOne(TableEdit table, byte[] thing, boolean holdersNeedIt) {
         long until = Key.longAt(thing, 0);
         byte[] subject = Key.tail(thing, Long.BYTES + 1);
         switch (thing[Long.BYTES]) {
@@ -131,6 +143,11 @@ final class Garbage {
                 if (!waits(table, thing, EntryKeys.addedSnapshot(subject), until)) {
                     Entries.discard(table, subject);
                 }
+            }
+            case RUN -> {
+                Runs.Run run = Runs.find(table, until);
+                OptionalLong holder = waitsFor(table, thing, run.firstAdded(), until);
+                return StepBudget.FILE + Runs.discard(table, run, holder.orElse(0));
             }
             case RENDERING -> {
                 if (!holdersNeedIt || !waits(table, thing, until - 1, until)) {
@@ -149,13 +166,18 @@ final class Garbage {
             case SCHEMA -> Schemas.judge(table, Ints.fromByteArray(subject), until);
             default -> throw new IllegalStateException("unknown kind of retired thing");
         }
+        return StepBudget.FILE;
     }
 
     private static boolean waits(TableEdit table, byte[] thing, long from, long until) {
+        return waitsFor(table, thing, from, until).isPresent();
+    }
+
+    private static OptionalLong waitsFor(TableEdit table, byte[] thing, long from, long until) {
         OptionalLong holder = HeldSnapshots.newestIn(table, from, until);
         holder.ifPresent(
                 held -> table.put(table.key(RowKind.WAITING).addLong(held).add(thing), TableEdit.NO_VALUE));
-        return holder.isPresent();
+        return holder;
     }
 
     /** Its key in the retired queue. */

@@ -37,23 +37,55 @@ final class KnownObjects {
         table.put(table.key(RowKind.PATH).add(path), object.build());
     }
 
+    /** A run is doomed without a word to its files' rows, which then name an entry that is nowhere. */
+    static boolean isDoomed(TableView table, PathRow object) {
+        return object.getDoomed()
+                || (table.row.getDoomedRuns() > 0
+                        && !object.getLiveEntry().isEmpty()
+                        && !Entries.isLive(table, object)
+                        && !Runs.holds(table, object.getLiveEntry().toByteArray()));
+    }
+
+    /** One of the entries that name the object is gone. */
+    static void dropEntry(TableEdit table, String path, PathRow object) {
+        if (object.getEntries() == 1) {
+            doom(table, path, object);
+        } else {
+            put(table, path, object.toBuilder().setEntries(object.getEntries() - 1));
+        }
+    }
+
     static void doom(TableEdit table, String path, PathRow object) {
-        put(table, path, object.toBuilder().setEntries(0).setDoomed(true));
+        put(table, path, object.toBuilder().setEntries(0).clearLiveEntry().setDoomed(true));
         table.put(table.key(RowKind.DOOMED).add(path), Longs.toByteArray(object.getWriteId()));
-        table.row.setDoomedObjects(table.row.getDoomedObjects() + 1);
+        countDoomed(table, 1);
+    }
+
+    static void countDoomed(TableEdit table, int objects) {
+        table.row.setDoomedObjects(table.row.getDoomedObjects() + objects);
         if (table.row.getCollectDueMs() == 0) {
             table.row.setCollectDueMs(DueQueues.sooner(0, table.now.logTimeMs()));
         }
     }
 
-    /** The next objects to delete. The scan starts after the last forgotten path, so as not to cross old deletes. */
+    /** The next objects to delete. */
     static List<ObjectWrite> doomed(TableView table, int limit) {
+        List<ObjectWrite> objects = DoomedRuns.first(table, PageBudget.cap(limit));
+        long others = Math.min(PageBudget.cap(limit), table.row.getDoomedObjects()) - objects.size();
+        if (others > 0) {
+            objects.addAll(doomedAlone(table, (int) others));
+        }
+        return objects;
+    }
+
+    /** The scan starts after the last forgotten path, so as not to cross old deletes. */
+    private static List<ObjectWrite> doomedAlone(TableView table, int count) {
         Key all = table.key(RowKind.DOOMED);
         byte[] resume =
                 table.key(RowKind.DOOMED).add(table.row.getLastForgottenPath()).bytes();
-        List<Row> rows = table.take(resume, all.end(), PageBudget.cap(limit));
-        if (rows.size() < Math.min(PageBudget.cap(limit), table.row.getDoomedObjects())) {
-            rows.addAll(table.take(all.bytes(), resume, PageBudget.cap(limit) - rows.size()));
+        List<Row> rows = table.take(resume, all.end(), count);
+        if (rows.size() < count) {
+            rows.addAll(table.take(all.bytes(), resume, count - rows.size()));
         }
         return rows.stream()
                 .map(row -> describe(row, Longs.fromByteArray(row.value()), true))
@@ -63,21 +95,13 @@ final class KnownObjects {
     /** @param last the collector's turn ends here; until then the table stays lent to it */
     static void forget(TableEdit table, List<ObjectWrite> deleted, boolean last) {
         TableRow.Builder row = table.row;
-        for (ObjectWrite each : deleted) {
+        for (ObjectWrite each : DoomedRuns.forget(table, deleted)) {
             PathRow object = table.path(each.getPath());
             // A late message must not take the row of a newer upload to the same path.
             if (object != null && object.getDoomed() && object.getWriteId() == each.getWriteId()) {
-                table.delete(table.key(RowKind.PATH).add(each.getPath()));
                 table.delete(table.key(RowKind.DOOMED).add(each.getPath()));
-                row.setDoomedObjects(row.getDoomedObjects() - 1)
-                        .setLastForgottenPath(each.getPath())
-                        .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), object.getKnownAtIndex()));
-                if (isOurs(each.getPath())) {
-                    row.setForgotOursWrittenWallMs(
-                            Math.max(row.getForgotOursWrittenWallMs(), object.getWrittenWallMs()));
-                } else {
-                    row.setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), object.getWrittenWallMs()));
-                }
+                row.setLastForgottenPath(each.getPath());
+                forgetPath(table, each.getPath(), object.getWrittenWallMs(), object.getKnownAtIndex());
             }
         }
         if (row.getDoomedObjects() > 0) {
@@ -92,12 +116,25 @@ final class KnownObjects {
         }
     }
 
+    /** The times may be later than the object's own, which can only cost some commit a second check. */
+    static void forgetPath(TableEdit table, String path, long writtenWallMs, long knownAtIndex) {
+        TableRow.Builder row = table.row;
+        table.delete(table.key(RowKind.PATH).add(path));
+        row.setDoomedObjects(row.getDoomedObjects() - 1)
+                .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), knownAtIndex));
+        if (isOurs(path)) {
+            row.setForgotOursWrittenWallMs(Math.max(row.getForgotOursWrittenWallMs(), writtenWallMs));
+        } else {
+            row.setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), writtenWallMs));
+        }
+    }
+
     static List<ObjectWrite> page(TableView table, String afterPath, int limit) {
         byte[] from = table.key(RowKind.PATH).add(afterPath).addByte(0).bytes();
         List<ObjectWrite> objects = new ArrayList<>();
         for (Row row : table.take(from, table.key(RowKind.PATH).end(), PageBudget.cap(limit))) {
             PathRow object = Messages.parse(PathRow.parser(), row.value());
-            objects.add(describe(row, object.getWriteId(), object.getDoomed()));
+            objects.add(describe(row, object.getWriteId(), isDoomed(table, object)));
         }
         return objects;
     }
@@ -113,7 +150,7 @@ final class KnownObjects {
      * Our own objects can be written and forgotten within seconds, and would make every slower writer's files look
      * doubtful. Judging them apart is safe whoever wrote them, since a path is always on the same side.
      */
-    private static boolean isOurs(String path) {
+    static boolean isOurs(String path) {
         return path.startsWith(TablePaths.COMPACTED) || path.startsWith(RenderedObjects.DIRECTORY);
     }
 

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -22,12 +23,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit on its way into a table: the terms are checked, then each part of its files, and only then is anything
  * written. New rows carry snapshot ids above the head, so no reader sees them until {@link #publish} moves it.
  */
 final class Landing {
+    private enum TailUse {
+        /** The commit's files go into the tail. */
+        JOIN,
+        /** The commit may take files out of it. */
+        KEEP,
+        /** It is emptied before the first write, so that a commit of many steps or new columns need not know of it. */
+        SETTLE
+    }
+
     private final TableEdit table;
     private final CommitHeader header;
     private final Commit commit;
@@ -35,10 +46,15 @@ final class Landing {
     private final List<Totals.Builder> added = new ArrayList<>();
     private final List<Totals.Builder> removed = new ArrayList<>();
     private final ColumnSums columns;
+    private final Tail tail;
+    private final TailUse tailUse;
     /** What the checks have read. A staged part is written by a later command, which reads it again. */
     private final Map<String, Entries.Live> checkedRemovals = new HashMap<>();
 
-    Landing(TableEdit table, CommitHeader header, CommitSums sums) {
+    /** The removals that will make a run. */
+    private final Map<String, StoredEntry> run = new HashMap<>();
+
+    private Landing(TableEdit table, CommitHeader header, CommitSums sums, TailUse tailUse) {
         this.table = table;
         this.header = header;
         this.commit = header.getCommit();
@@ -46,19 +62,45 @@ final class Landing {
         sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
         sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
         this.columns = new ColumnSums(sums.getColumnsList());
+        this.tail = new Tail(table);
+        this.tailUse = tailUse;
     }
 
-    static Landing begin(TableEdit table, CommitHeader header) {
+    /** Lands a commit of one part. */
+    static CommitResult whole(TableEdit table, CommitHeader header, FileChanges changes) {
+        TailUse tailUse = Tail.admits(table, header, changes) ? TailUse.JOIN : TailUse.KEEP;
+        if (header.getCommit().hasDefinitionChange()) {
+            tailUse = TailUse.SETTLE;
+        }
+        Landing landing = new Landing(table, header, begin(table, header, tailUse), tailUse);
+        landing.check(changes);
+        landing.checkSums();
+        landing.write(changes);
+        return landing.publish();
+    }
+
+    /** Checks the terms of a commit of several parts, and returns the sums to {@link #resume} it with. */
+    static CommitSums begin(TableEdit table, CommitHeader header) {
+        return begin(table, header, TailUse.SETTLE);
+    }
+
+    static Landing resume(TableEdit table, CommitHeader header, CommitSums sums) {
+        return new Landing(table, header, sums, TailUse.SETTLE);
+    }
+
+    private static CommitSums begin(TableEdit table, CommitHeader header, TailUse tailUse) {
         CommitTerms.check(table, header);
         List<Totals> zeroes = Collections.nCopies(header.getCommit().getSnapshotsCount(), Totals.getDefaultInstance());
-        return new Landing(
-                table,
-                header,
-                CommitSums.newBuilder()
-                        .addAllAdded(zeroes)
-                        .addAllRemoved(zeroes)
-                        .addAllColumns(ColumnSums.stored(table))
-                        .build());
+        List<ColumnStatistics> columns = switch (tailUse) {
+            case JOIN -> List.of();
+            case KEEP -> ColumnSums.stored(table);
+            case SETTLE -> ColumnSums.withTail(table).toList();
+        };
+        return CommitSums.newBuilder()
+                .addAllAdded(zeroes)
+                .addAllRemoved(zeroes)
+                .addAllColumns(columns)
+                .build();
     }
 
     CommitSums sums() {
@@ -76,18 +118,34 @@ final class Landing {
             FileTotals.add(added.get(addition.getStep()), addition.getFile());
             if (addition.hasRemovedInStep()) {
                 FileTotals.add(removed.get(addition.getRemovedInStep()), addition.getFile());
-            } else {
+            } else if (tailUse != TailUse.JOIN) {
                 columns.add(addition.getFile());
             }
         }
+        Map<String, Tail.File> young =
+                tailUse == TailUse.KEEP && Runs.suits(commit, part) ? tail.filesForRun(firstSnapshot) : Map.of();
         for (FileChanges.Removal removal : part.getRemovalsList()) {
-            Entries.Live live = conflicts.checkRemoval(removal.getPath());
-            FileTotals.add(removed.get(removal.getStep()), live.file());
-            columns.subtract(live.file());
-            checkedRemovals.put(removal.getPath(), live);
+            Tail.File found = young.get(removal.getPath());
+            FileEntry file = found == null ? findRemoved(removal.getPath()) : found.sketch();
+            FileTotals.add(removed.get(removal.getStep()), conflicts.checkRemoval(removal.getPath(), file));
+            if (found != null) {
+                run.put(removal.getPath(), found.entry());
+            }
         }
         part.getReferencesList().forEach(conflicts::checkReference);
         conflicts.checkLaterCommits();
+    }
+
+    private @Nullable FileEntry findRemoved(String path) {
+        Entries.Live live = Entries.findLive(table, path);
+        if (live == null) {
+            return null;
+        }
+        checkedRemovals.put(path, live);
+        if (tailUse == TailUse.SETTLE || !tail.holds(live.file())) {
+            columns.subtract(live.file());
+        }
+        return live.file();
     }
 
     /** The last check, once every part has been counted. */
@@ -103,17 +161,22 @@ final class Landing {
     }
 
     void write(FileChanges part) {
-        for (FileChanges.Removal removal : part.getRemovalsList()) {
-            Entries.Live live = Objects.requireNonNullElseGet(
-                    checkedRemovals.get(removal.getPath()), () -> Entries.findLive(table, removal.getPath()));
-            Entries.remove(table, live, firstSnapshot + removal.getStep());
+        if (tailUse == TailUse.SETTLE) {
+            tail.settleAll();
         }
+        writeRemovals(part.getRemovalsList());
         for (FileChanges.Addition addition : part.getAdditionsList()) {
             FileEntry file = entryFor(addition);
+            StoredEntry entry = new StoredEntry(EntryKeys.of(file), file.toByteString());
             PathRow.Builder object = addition.getRevived()
                     ? Objects.requireNonNull(table.path(file.getPath())).toBuilder()
                     : PathRow.newBuilder().setWriteId(file.getWriteId()).setWrittenWallMs(addition.getWrittenWallMs());
-            Entries.add(table, file, object);
+            Entries.add(table, entry, file.getPath(), object);
+            if (tailUse == TailUse.JOIN) {
+                tail.add(entry, addition.getWrittenWallMs());
+            } else {
+                Entries.index(table, entry.key());
+            }
             if (addition.hasRemovedInStep()) {
                 Entries.remove(table, file, firstSnapshot + addition.getRemovedInStep());
             }
@@ -121,6 +184,28 @@ final class Landing {
                 table.row.setLastUndelete(file.getAddedSnapshot());
             }
         }
+    }
+
+    private void writeRemovals(List<FileChanges.Removal> removals) {
+        List<byte[]> fromTail = new ArrayList<>();
+        for (FileChanges.Removal removal : removals) {
+            StoredEntry young = run.get(removal.getPath());
+            if (young != null) {
+                fromTail.add(young.key());
+                continue;
+            }
+            Entries.Live live = Objects.requireNonNullElseGet(
+                    checkedRemovals.get(removal.getPath()), () -> Entries.findLive(table, removal.getPath()));
+            if (tail.holds(live.file())) {
+                fromTail.add(EntryKeys.of(live.file()));
+                Entries.index(table, fromTail.getLast());
+            }
+            Entries.remove(table, live, firstSnapshot + removal.getStep());
+        }
+        if (!run.isEmpty()) {
+            Runs.make(table, run.values(), firstSnapshot);
+        }
+        tail.drop(fromTail);
     }
 
     /** Swaps the pointer. */
@@ -138,6 +223,7 @@ final class Landing {
         commit.getRenderingsList().forEach(draft -> Renderings.write(table, draft));
         Expiry.raiseFloor(table, Math.min(commit.getRaiseFloorTo(), table.head().getSnapshotId()));
         Expiry.afterCommit(table);
+        tail.afterCommit();
         Chores.planCompaction(table);
         return CommitResult.newBuilder()
                 .setSnapshotId(table.head().getSnapshotId())

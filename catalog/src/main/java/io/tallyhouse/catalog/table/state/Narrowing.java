@@ -46,7 +46,7 @@ final class Narrowing {
 
     /** Bounds that hold every live file's, also during a walk. */
     static List<ColumnStatistics> shown(TableView table) {
-        ColumnSums sums = new ColumnSums(ColumnSums.stored(table));
+        ColumnSums sums = ColumnSums.withTail(table);
         if (!table.row.getNarrowingKey().isEmpty()) {
             sums.widen(
                     table

@@ -21,7 +21,7 @@ enum RowKind {
     LIVE(7),
     /** An entry key, for files that only older snapshots hold. */
     REMOVED(8),
-    /** Adding snapshot, ordinal. The value is the entry key. */
+    /** Adding snapshot, ordinal. The value is the entry key. Files in the {@link Tail} or in runs have none. */
     ADDITION(9),
     /** Removing snapshot, adding snapshot, ordinal. The value is the entry key. */
     REMOVAL(10),
@@ -51,7 +51,13 @@ enum RowKind {
     SCHEMA_USE(22),
     COLUMN_NAMES(23),
     /** The statistics from before a {@link Narrowing} that is under way. */
-    WIDE_STATISTICS(24);
+    WIDE_STATISTICS(24),
+    /** Removing snapshot: see {@link Runs}. */
+    RUN(25),
+    /** Removing snapshot. */
+    RUN_ENTRIES(26),
+    /** Removing snapshot, then the adding snapshot and ordinal of the first file. */
+    DOOMED_RUN(27);
 
     private final byte marker;
 

@@ -46,7 +46,7 @@ final class Stages {
         if (stage == null || !isOpen(stage) || stage.getPartsReceived() != land.getParts()) {
             throw Failure.UNAVAILABLE.because("the commit's staged files have expired");
         }
-        CommitSums sums = Landing.begin(table, land.getHeader()).sums();
+        CommitSums sums = Landing.begin(table, land.getHeader());
         table.put(
                 key(table, land.getStage()),
                 stage.toBuilder().setHeader(land.getHeader()).setSums(sums).build());
@@ -92,7 +92,7 @@ final class Stages {
     }
 
     private static void step(TableEdit table, long stageId, StageRow.Builder stage) {
-        Landing landing = new Landing(table, stage.getHeader(), stage.getSums());
+        Landing landing = Landing.resume(table, stage.getHeader(), stage.getSums());
         int parts = stage.getPartsReceived();
         if (stage.getPartsChecked() < parts) {
             check(landing, part(table, stageId, stage.getPartsChecked()), stage);

@@ -63,11 +63,7 @@ final class TableCommands {
         if (land.getStage() != 0) {
             return Stages.begin(table, land);
         }
-        Landing landing = Landing.begin(table, land.getHeader());
-        landing.check(land.getChanges());
-        landing.checkSums();
-        landing.write(land.getChanges());
-        CommitResult result = landing.publish();
+        CommitResult result = Landing.whole(table, land.getHeader(), land.getChanges());
         if (land.getHeader().getCommit().getHoldsHead()) {
             Leases.hold(table, HoldRequest.getDefaultInstance());
         }

@@ -78,7 +78,7 @@ final class TableQueries {
             }
             case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(History.at(table, query.getSnapshotAtWallMs()));
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
-            case CHANGES -> reply.setFiles(ChangeListing.changes(table, query.getChanges()));
+            case CHANGES -> reply.setEncodedFiles(ChangeListing.changes(table, query.getChanges()));
             case EDITS ->
                 reply.setEdits(Edits.check(
                         table, query.getEdits().getSnapshotId(), listing.rowFilter(table, query.getEdits())));

@@ -29,6 +29,7 @@ final class Tidying {
             budget.spend(StepBudget.FILE * Leases.releaseAll(table, budget.filesLeft()));
         }
         Timers.fire(table, budget);
+        new Tail(table).tidy(budget);
         if (table.isDropped()) {
             DroppedTables.tidy(table, budget);
         } else {

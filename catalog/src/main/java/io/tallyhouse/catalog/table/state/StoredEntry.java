@@ -1,0 +1,24 @@
+package io.tallyhouse.catalog.table.state;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.catalog.FileEntry;
+import java.util.Comparator;
+
+/** A file's entry as it is stored, with its {@link EntryKeys entry key}. It is never compared for equality. */
+@SuppressWarnings("ArrayRecordComponent")
+record StoredEntry(byte[] key, ByteString encoded) {
+    static final Comparator<StoredEntry> AS_ADDED = Comparator.comparing(StoredEntry::key, EntryKeys::compareOrigins);
+
+    long addedSnapshot() {
+        return EntryKeys.addedSnapshot(key);
+    }
+
+    FileEntry parse() {
+        return Messages.parse(FileEntry.parser(), encoded);
+    }
+
+    /** All but its statistics. */
+    FileEntry sketch() {
+        return Messages.parse(FileEntry.parser(), EntrySketch.withoutStatistics(encoded));
+    }
+}

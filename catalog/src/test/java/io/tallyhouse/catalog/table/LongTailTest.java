@@ -1,0 +1,275 @@
+package io.tallyhouse.catalog.table;
+
+import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
+import static io.tallyhouse.catalog.table.EventsTable.draft;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.catalog.table.TableModel.Entry;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ChangeScan;
+import io.tallyhouse.model.catalog.ColumnStatistics;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.replication.MemoryRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Histories long enough to reach each limit of a table's tail, with compaction keeping up, behind, or passing files over. */
+final class LongTailTest {
+    private static final int KEPT = 1_500;
+
+    private final EventsTable table = new EventsTable(EventsTable.keepingLast(KEPT));
+
+    /** Every file there has been, in the order of adding. */
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+    private final Map<String, FileEntry> files = new LinkedHashMap<>();
+    private final List<Commit> commits = new ArrayList<>();
+    private final List<Pin> pins = new ArrayList<>();
+    private Random random = new Random(0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void everyAnswerIsWhatTheHistorySays(int seed) {
+        random = new Random(seed);
+        for (int round = 0; round < 25; round++) {
+            int days = random.nextInt(5) == 0 ? 40 : 1 + random.nextInt(2);
+            int filesEach = random.nextInt(8) == 0 ? 1 + random.nextInt(40) : 1;
+            boolean tidied = random.nextInt(3) > 0;
+            for (int count = random.nextInt(random.nextInt(6) == 0 ? 1_300 : 150) / filesEach; count > 0; count--) {
+                append(filesEach, days);
+                if (tidied && count % 50 == 0) {
+                    table.memory.tidyOnce();
+                }
+            }
+            for (int count = random.nextInt(4); count > 0; count--) {
+                remove();
+            }
+            if (head() > 0 && random.nextInt(4) == 0) {
+                long snapshotId = Math.max(1, head() - random.nextInt(200));
+                pins.add(table.catalog.pins().pin(table.ref, OptionalLong.of(snapshotId), Duration.ofHours(24)));
+            } else if (!pins.isEmpty() && random.nextInt(6) == 0) {
+                table.catalog.pins().release(table.id, pins.removeFirst().getNumber());
+            }
+            checkListings();
+            checkResends();
+            if (tidied) {
+                table.collect();
+                checkGarbage();
+            }
+        }
+        pins.forEach(pin -> table.catalog.pins().release(table.id, pin.getNumber()));
+        table.memory.drop(table.id);
+        table.collect();
+        assertThat(table.storedPaths()).isEmpty();
+    }
+
+    @Test
+    void aSmallFilesWholeLifeTakesFewWrites() {
+        MemoryRows rows = table.memory.groups().rows(1);
+        for (int turn = 0; turn < 60; turn++) {
+            if (turn == 40) {
+                rows.resetCost();
+            }
+            IntStream.range(0, 100).forEach(_ -> append(1, 1));
+            replace(live().filter(entry -> !entry.path().startsWith(TablePaths.COMPACTED))
+                    .toList());
+            table.memory.advance(Duration.ofMinutes(5));
+            table.collect();
+        }
+        assertThat(table.storedPaths().size()).isLessThan(KEPT + 200);
+        assertThat(rows.cost().keysWritten() / 2_000.0).isLessThan(11);
+    }
+
+    @Test
+    void positionDeletesThatNameNoFileConflictWithALaterRun() {
+        IntStream.range(0, 10).forEach(_ -> append(1, 1));
+        long read = head();
+        replace(live().toList());
+        FileEntry deletes = table.positionDeletes("deletes", 0, "");
+        assertRefused(
+                Failure.CONFLICT,
+                "may name was removed",
+                () -> table.commitAfterReading(read, draft(Operation.DELETE, List.of(deletes))));
+        table.commitAfterReading(read, draft(Operation.DELETE, List.of(table.positionDeletes("other day", 1, ""))));
+    }
+
+    @Test
+    void aListingWithoutStatisticsHasAllTheRest() {
+        IntStream.range(0, 10).forEach(_ -> append(1, 1));
+        replace(live().limit(5).toList());
+        FileScan.Builder scan = FileScan.newBuilder().setSnapshotId(10);
+        List<FileEntry> expected = table.files(scan.clone()).stream()
+                .map(file -> file.toBuilder().clearColumns().clearSplitOffsets().build())
+                .toList();
+        assertThat(table.files(scan.setWithoutStatistics(true))).hasSize(10).isEqualTo(expected);
+        ChangeScan changes = ChangeScan.newBuilder()
+                .setThroughSnapshot(10)
+                .setWithoutStatistics(true)
+                .build();
+        assertThat(table.catalog.tables().changes(table.id, changes).getFilesList())
+                .isEqualTo(expected);
+    }
+
+    private void append(int count, int days) {
+        commit(
+                Commit.newBuilder(),
+                draft(
+                        Operation.APPEND,
+                        IntStream.range(0, count)
+                                .mapToObj(_ -> upload("data/", random.nextInt(days)))
+                                .toList()));
+    }
+
+    /** Mostly a merge of a day's newest or oldest files, and now and then one too large for one command. */
+    private void remove() {
+        List<Entry> live = live().toList();
+        if (live.isEmpty()) {
+            return;
+        }
+        FileEntry one = files.get(live.get(random.nextInt(live.size())).path());
+        List<Entry> day = (random.nextBoolean() ? live : live.reversed())
+                .stream()
+                        .filter(entry -> files.get(entry.path()).getPartition().equals(one.getPartition()))
+                        .filter(_ -> random.nextInt(100) > 0)
+                        .limit(random.nextInt(8) == 0 ? 600 : 250)
+                        .toList();
+        if (day.isEmpty() || random.nextInt(6) == 0) {
+            commit(Commit.newBuilder().setReadSnapshotId(head()), draft(Operation.DELETE, List.of(), one.getPath()));
+        } else {
+            replace(day);
+        }
+    }
+
+    private void replace(List<Entry> inputs) {
+        commit(
+                Commit.newBuilder().setReadSnapshotId(head()),
+                draft(
+                        Operation.REPLACE,
+                        List.of(upload(TablePaths.COMPACTED, 0)),
+                        inputs.stream().map(Entry::path).toArray(String[]::new)));
+    }
+
+    private void commit(Commit.Builder commit, SnapshotDraft.Builder draft) {
+        table.memory.advance(Duration.ofMillis(random.nextInt(40)));
+        long keyMs = table.memory.groups().clock().millis() - random.nextInt(5);
+        commit.addKeys(EventsTable.key(EventsTable.timedKey(keyMs, random.nextLong())))
+                .addSnapshots(draft);
+        commits.add(commit.build());
+        assertThat(table.commit(commit)).isEqualTo(head());
+        draft.getAddList().forEach(file -> entries.put(file.getPath(), new Entry(file.getPath(), head(), 0)));
+        draft.getRemoveList()
+                .forEach(path ->
+                        entries.put(path, new Entry(path, entries.get(path).added(), head())));
+    }
+
+    private FileEntry upload(String directory, int day) {
+        FileEntry file = table.data(directory + files.size(), day, 0, files.size());
+        files.put(file.getPath(), file);
+        return file;
+    }
+
+    private void checkListings() {
+        LongStream.concat(
+                        random.longs(4, floor(), head() + 1),
+                        pins.stream().mapToLong(pin -> pin.getSnapshot().getId()))
+                .forEach(this::checkSnapshot);
+        long after = random.nextLong(floor(), head() + 1);
+        long through = random.nextLong(after, head() + 1);
+        assertThat(changes(ChangeScan.Direction.ADDED, after, through))
+                .isEqualTo(where(entry -> entry.added() > after && entry.added() <= through));
+        assertThat(changes(ChangeScan.Direction.REMOVED, after, through))
+                .isEqualTo(where(entry -> entry.removed() > after && entry.removed() <= through).stream()
+                        .sorted(Comparator.comparingLong(Entry::removed))
+                        .toList());
+        assertThat(table.catalog.tables().snapshots(table.ref, after, 100).stream()
+                        .map(Snapshot::getId)
+                        .toList())
+                .isEqualTo(LongStream.rangeClosed(after + 1, head())
+                        .limit(100)
+                        .boxed()
+                        .toList());
+        assertThat(table.catalog.tables().statistics(table.ref).getColumnsList().stream()
+                        .mapToLong(ColumnStatistics::getNullCount)
+                        .sum())
+                .isEqualTo(live().count());
+    }
+
+    private void checkSnapshot(long snapshotId) {
+        List<FileEntry> listed =
+                table.files(FileScan.newBuilder().setSnapshotId(snapshotId).setLimit(50 + random.nextInt(500)));
+        assertThat(listed.stream()
+                        .sorted(Comparator.comparingLong(FileEntry::getAddedSnapshot)
+                                .thenComparingInt(FileEntry::getOrdinal))
+                        .map(Entry::of)
+                        .toList())
+                .isEqualTo(where(entry -> isIn(entry, snapshotId)));
+        assertThat(listed)
+                .allMatch(file ->
+                        file.getColumnsList().equals(files.get(file.getPath()).getColumnsList()));
+    }
+
+    private void checkResends() {
+        random.longs(Math.min(30, head()), 0, Math.max(1, head()))
+                .forEach(index -> assertThat(table.commit(commits.get((int) index).toBuilder()))
+                        .isEqualTo(index + 1));
+    }
+
+    private void checkGarbage() {
+        assertThat(table.storedPaths())
+                .isEqualTo(where(entry -> entry.removed() == 0
+                                || entry.removed() > floor()
+                                || pins.stream()
+                                        .anyMatch(pin ->
+                                                isIn(entry, pin.getSnapshot().getId())))
+                        .stream()
+                        .map(Entry::path)
+                        .sorted()
+                        .toList());
+    }
+
+    private List<Entry> changes(ChangeScan.Direction direction, long after, long through) {
+        return table.changes(direction, after, through, 50 + random.nextInt(500)).stream()
+                .map(Entry::of)
+                .toList();
+    }
+
+    private Stream<Entry> live() {
+        return entries.values().stream().filter(entry -> entry.removed() == 0);
+    }
+
+    private List<Entry> where(Predicate<Entry> test) {
+        return entries.values().stream().filter(test).toList();
+    }
+
+    private static boolean isIn(Entry entry, long snapshotId) {
+        return entry.added() <= snapshotId && (entry.removed() == 0 || entry.removed() > snapshotId);
+    }
+
+    private long head() {
+        return commits.size();
+    }
+
+    private long floor() {
+        return Math.max(0, head() - KEPT + 1);
+    }
+}
