@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -123,6 +125,24 @@ final class CommitRulesTest {
         table.collect();
 
         assertRefused(Failure.EXPIRED, "too old", () -> table.commit(commit));
+    }
+
+    @Test
+    void aKeyThatWasOnlyInItsSnapshotsRowOutlivesThatUntilItsAgeShows() {
+        EventsTable brief = new EventsTable(
+                new MemoryCatalog(new Settings(Map.of("request-key.seconds", "1"))), EventsTable.keepingLast(1));
+        String uuid = EventsTable.timedKey(brief.memory.groups().clock().millis() + 900, 1);
+        Commit.Builder commit = Commit.newBuilder().addKeys(key(uuid)).addSnapshots(draft(Operation.APPEND, List.of()));
+        brief.commit(commit);
+        brief.append();
+        brief.memory.advance(Duration.ofMillis(1_500));
+        brief.collect();
+        assertThat(brief.memory.census(1).getExpiredSnapshots()).isZero();
+        assertThat(brief.commit(commit)).isEqualTo(1);
+
+        brief.memory.advance(Duration.ofSeconds(3));
+        brief.collect();
+        assertRefused(Failure.EXPIRED, "too old", () -> brief.commit(commit));
     }
 
     /** As when the cluster's clock has stepped back. */

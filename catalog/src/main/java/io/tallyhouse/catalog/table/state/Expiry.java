@@ -51,7 +51,7 @@ final class Expiry {
                         table,
                         table.head().getFloor() + 1,
                         highest,
-                        successor -> successor.getTimeMs() + retention.getMaxAgeMs() <= nowMs));
+                        successor -> History.row(table, successor).getTimeMs() + retention.getMaxAgeMs() <= nowMs));
         if (table.head().getFloor() < highest) {
             long replacedAtMs = History.row(
                             table, table.snapshotIds().next(table.head().getFloor()))
@@ -72,13 +72,13 @@ final class Expiry {
                 table.scan(from, table.key(RowKind.SNAPSHOT).addLong(floor).bytes())) {
             for (; cursor.valid() && !budget.isSpent(); cursor.next()) {
                 SnapshotRow snapshot = Messages.parse(SnapshotRow.parser(), cursor.value());
-                if (snapshot.getRequestKeysCount() > 0
+                if ((snapshot.getRequestKeysCount() > 0 || snapshot.hasOrderedKey())
                         && snapshot.getTimeMs() + RequestKeys.keptMs(table) > table.now.logTimeMs()) {
                     tidyInBatch(table, snapshot.getTimeMs(), RequestKeys.keptMs(table));
                     return;
                 }
                 long snapshotId = snapshot.getSnapshot().getId();
-                snapshot.getRequestKeysList().forEach(key -> RequestKeys.forget(table, key));
+                RequestKeys.forgetWith(table, snapshot);
                 table.delete(table.key(RowKind.SNAPSHOT).addLong(snapshotId));
                 table.row.setPurgedBelow(snapshotId + 1);
                 budget.spend(Math.max(1, snapshot.getRequestKeysCount()));

@@ -10,7 +10,7 @@ import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 
 /** Finds snapshots, and says which of them may still be read. */
 final class History {
@@ -62,13 +62,13 @@ final class History {
     }
 
     /** The newest snapshot in {@code [low, high]} that passes, or the one before those. Those that pass must come first. */
-    static long newestMatching(TableView table, long low, long high, Predicate<SnapshotRow> test) {
+    static long newestMatching(TableView table, long low, long high, LongPredicate test) {
         IdLine ids = table.snapshotIds();
         long passes = ids.position(low - 1);
         long fails = ids.position(high) + 1;
         while (fails - passes > 1) {
             long middle = (passes + fails) >>> 1;
-            if (test.test(row(table, ids.idAt(middle)))) {
+            if (test.test(ids.idAt(middle))) {
                 passes = middle;
             } else {
                 fails = middle;
@@ -83,7 +83,7 @@ final class History {
                 table,
                 Math.max(1, table.head().getFloor()),
                 table.head().getSnapshotId(),
-                row -> row.getSnapshot().getTimestampMs() <= wallTimeMs);
+                id -> row(table, id).getSnapshot().getTimestampMs() <= wallTimeMs);
         if (snapshotId < table.head().getFloor()) {
             throw Failure.EXPIRED.because("the snapshot that was current at that time has expired");
         }

@@ -219,7 +219,9 @@ final class Landing {
             columns.keepOnly(header.getOptions().getMeasuredColumnsList());
         }
         columns.store(table);
-        RequestKeys.remember(table, commit.getKeysList(), !added.isEmpty());
+        if (added.isEmpty()) {
+            RequestKeys.rememberAlone(table, commit.getKeysList());
+        }
         commit.getRenderingsList().forEach(draft -> Renderings.write(table, draft));
         Expiry.raiseFloor(table, Math.min(commit.getRaiseFloorTo(), table.head().getSnapshotId()));
         Expiry.afterCommit(table);
@@ -260,9 +262,7 @@ final class Landing {
                 .setParentAlias(head.getAlias())
                 .setView(draft.getView());
         SnapshotRow.Builder row = SnapshotRow.newBuilder().setSnapshot(snapshot).setTimeMs(table.now.logTimeMs());
-        if (step == added.size() - 1) {
-            commit.getKeysList().forEach(key -> row.addRequestKeys(key.getKey()));
-        }
+        RequestKeys.rememberWith(table, row, step == added.size() - 1 ? commit.getKeysList() : List.of());
         if (Edits.isEdit(commit, draft)) {
             row.setPreviousEdit(table.row.getLastEdit());
             table.row.setLastEdit(snapshot.getId());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -21,8 +22,9 @@ final class RequestKeys {
     /** Null if the request is new. A key that is too old to tell, or was used for another request, is refused. */
     static @Nullable CommitResult firstAnswer(TableView table, List<RequestKey> keys) {
         CommitResult.Builder answer = CommitResult.newBuilder();
+        OrderedKeys ordered = new OrderedKeys(table);
         for (RequestKey key : keys) {
-            RequestKeyRow known = find(table, key.getKey());
+            RequestKeyRow known = find(table, key.getKey(), ordered);
             if (known != null && known.getFingerprint() != key.getFingerprint()) {
                 throw Failure.INVALID.because(
                         "key '%s' was already used for a different request".formatted(key.getKey()));
@@ -38,25 +40,43 @@ final class RequestKeys {
         return null;
     }
 
-    /** A key goes with the snapshot row that lists it; one that made no snapshot needs a timer. */
-    static void remember(TableEdit table, List<RequestKey> keys, boolean listedInSnapshot) {
+    /** A key goes with the snapshot row that lists it. Every new row must come through here, with keys or without. */
+    static void rememberWith(TableEdit table, SnapshotRow.Builder snapshot, List<RequestKey> keys) {
         for (RequestKey key : keys) {
-            table.row.setNewestKeyMs(Math.max(table.row.getNewestKeyMs(), KeyLifetimes.timeMs(key.getKey())));
-            Key row = key(table, key.getKey());
-            table.put(
-                    row,
-                    RequestKeyRow.newBuilder()
-                            .setFingerprint(key.getFingerprint())
-                            .setSnapshotId(table.head().getSnapshotId())
-                            .build());
-            if (!listedInSnapshot) {
-                forgetIn(table, key.getKey(), keptMs(table));
+            long timeMs = noteTime(table, key);
+            if (!snapshot.hasOrderedKey() && OrderedKeys.isInOrder(table, timeMs)) {
+                snapshot.setOrderedKey(key);
+                table.row.setNewestOrderedKeyMs(timeMs);
+            } else {
+                store(table, key, snapshot.getSnapshot().getId());
+                snapshot.addRequestKeys(key.getKey());
             }
+        }
+        snapshot.setNewestOrderedKeyMs(table.row.getNewestOrderedKeyMs());
+    }
+
+    /** For a request that made no snapshot. */
+    static void rememberAlone(TableEdit table, List<RequestKey> keys) {
+        for (RequestKey key : keys) {
+            noteTime(table, key);
+            store(table, key, table.head().getSnapshotId());
+            forgetIn(table, key.getKey(), keptMs(table));
+        }
+    }
+
+    /** For a snapshot whose row is about to go. */
+    static void forgetWith(TableEdit table, SnapshotRow snapshot) {
+        snapshot.getRequestKeysList().forEach(key -> forget(table, key));
+        RequestKey ordered = snapshot.getOrderedKey();
+        long waitMs = snapshot.hasOrderedKey() ? untilRefusedMs(table, ordered.getKey()) : 0;
+        if (waitMs > 0) {
+            store(table, ordered, snapshot.getSnapshot().getId());
+            forgetIn(table, ordered.getKey(), waitMs);
         }
     }
 
     static void forget(TableEdit table, String key) {
-        long waitMs = KeyLifetimes.untilRefusedMs(key, table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
+        long waitMs = untilRefusedMs(table, key);
         if (waitMs == 0) {
             table.delete(key(table, key));
         } else {
@@ -64,14 +84,40 @@ final class RequestKeys {
         }
     }
 
+    private static long untilRefusedMs(TableView table, String key) {
+        return KeyLifetimes.untilRefusedMs(key, table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
+    }
+
+    private static long noteTime(TableEdit table, RequestKey key) {
+        long timeMs = KeyLifetimes.timeMs(key.getKey());
+        table.row.setNewestKeyMs(Math.max(table.row.getNewestKeyMs(), timeMs));
+        return timeMs;
+    }
+
+    private static void store(TableEdit table, RequestKey key, long snapshotId) {
+        table.put(key(table, key.getKey()), answer(key, snapshotId));
+    }
+
+    private static RequestKeyRow answer(RequestKey key, long snapshotId) {
+        return RequestKeyRow.newBuilder()
+                .setFingerprint(key.getFingerprint())
+                .setSnapshotId(snapshotId)
+                .build();
+    }
+
     private static void forgetIn(TableEdit table, String key, long waitMs) {
         Timers.set(table, table.now.logTimeMs() + waitMs, Timers.Action.FORGET_KEY, key.getBytes(UTF_8));
     }
 
     /** A key newer than all that the table has had needs no look-up, and nearly every key is. */
-    private static @Nullable RequestKeyRow find(TableView table, String key) {
-        return KeyLifetimes.timeMs(key) > table.row.getNewestKeyMs()
-                ? null
+    private static @Nullable RequestKeyRow find(TableView table, String key, OrderedKeys ordered) {
+        long timeMs = KeyLifetimes.timeMs(key);
+        if (timeMs > table.row.getNewestKeyMs()) {
+            return null;
+        }
+        SnapshotRow snapshot = ordered.mayHold(timeMs);
+        return snapshot != null && snapshot.getOrderedKey().getKey().equals(key)
+                ? answer(snapshot.getOrderedKey(), snapshot.getSnapshot().getId())
                 : table.find(key(table, key), RequestKeyRow.parser());
     }
 
