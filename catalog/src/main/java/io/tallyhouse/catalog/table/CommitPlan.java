@@ -107,10 +107,21 @@ final class CommitPlan {
         removals.values().forEach(removal -> parts.withRoom(removal, 2).addRemovals(removal));
         references.values().forEach(reference -> parts.withRoom(reference, 1).addReferences(reference));
         for (Addition.Builder each : additions.values()) {
-            Addition addition = each.build();
+            Addition addition = withColumnsApart(each.build());
             parts.withRoom(addition, 1).addAdditions(addition);
         }
         return parts.all.stream().map(FileChanges.Builder::build).toList();
+    }
+
+    private static Addition withColumnsApart(Addition addition) {
+        FileEntry file = addition.getFile();
+        return addition.toBuilder()
+                .setFile(file.toBuilder().clearColumns())
+                .setColumns(FileEntry.newBuilder()
+                        .addAllColumns(file.getColumnsList())
+                        .build()
+                        .toByteString())
+                .build();
     }
 
     private void checkShape() {

@@ -91,7 +91,9 @@ final class DoomedRuns {
 
     private static Rows.Cursor scan(TableView table) {
         return table.scan(
-                table.key(RowKind.DOOMED_RUN).addLong(table.row.getFirstDoomedRun()).bytes(),
+                table.key(RowKind.DOOMED_RUN)
+                        .addLong(table.row.getFirstDoomedRun())
+                        .bytes(),
                 table.key(RowKind.DOOMED_RUN).end());
     }
 

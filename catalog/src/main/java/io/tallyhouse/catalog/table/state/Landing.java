@@ -119,7 +119,8 @@ final class Landing {
             if (addition.hasRemovedInStep()) {
                 FileTotals.add(removed.get(addition.getRemovedInStep()), addition.getFile());
             } else if (tailUse != TailUse.JOIN) {
-                columns.add(addition.getFile());
+                columns.add(StoredEntry.of(addition.getFile(), addition.getColumns())
+                        .parse());
             }
         }
         Map<String, Tail.File> young =
@@ -167,7 +168,7 @@ final class Landing {
         writeRemovals(part.getRemovalsList());
         for (FileChanges.Addition addition : part.getAdditionsList()) {
             FileEntry file = entryFor(addition);
-            StoredEntry entry = new StoredEntry(EntryKeys.of(file), file.toByteString());
+            StoredEntry entry = StoredEntry.of(file, addition.getColumns());
             PathRow.Builder object = addition.getRevived()
                     ? Objects.requireNonNull(table.path(file.getPath())).toBuilder()
                     : PathRow.newBuilder().setWriteId(file.getWriteId()).setWrittenWallMs(addition.getWrittenWallMs());
@@ -178,7 +179,7 @@ final class Landing {
                 Entries.index(table, entry.key());
             }
             if (addition.hasRemovedInStep()) {
-                Entries.remove(table, file, firstSnapshot + addition.getRemovedInStep());
+                Entries.remove(table, entry.parse(), firstSnapshot + addition.getRemovedInStep());
             }
             if (addition.getRevived()) {
                 table.row.setLastUndelete(file.getAddedSnapshot());

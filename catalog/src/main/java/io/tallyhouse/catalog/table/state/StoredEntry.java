@@ -9,12 +9,17 @@ import java.util.Comparator;
 record StoredEntry(byte[] key, ByteString encoded) {
     static final Comparator<StoredEntry> AS_ADDED = Comparator.comparing(StoredEntry::key, EntryKeys::compareOrigins);
 
+    /** Two messages end to end are read as one with the fields of both. */
+    static StoredEntry of(FileEntry file, ByteString columns) {
+        return new StoredEntry(EntryKeys.of(file), file.toByteString().concat(columns));
+    }
+
     long addedSnapshot() {
         return EntryKeys.addedSnapshot(key);
     }
 
     FileEntry parse() {
-        return Messages.parse(FileEntry.parser(), encoded);
+        return Messages.parse(FileEntry.parser(), encoded.toByteArray());
     }
 
     /** All but its statistics. */

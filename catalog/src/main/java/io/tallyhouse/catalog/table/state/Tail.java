@@ -69,7 +69,7 @@ final class Tail {
             if (KnownObjects.isOurs(file.getPath()) || file.getPartition().size() > MAX_PARTITION_BYTES) {
                 return false;
             }
-            bytes += file.getSerializedSize();
+            bytes += addition.getSerializedSize();
             partitions.add(UnsafeByteOperations.unsafeWrap(EntryKeys.partitionPrefix(file)));
         }
         return bytes <= MAX_BYTES && partitions.size() <= MAX_PARTITIONS;
