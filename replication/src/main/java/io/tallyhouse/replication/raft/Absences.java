@@ -3,7 +3,6 @@ package io.tallyhouse.replication.raft;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.RaftState;
 import io.tallyhouse.replication.wire.Member;
-import io.tallyhouse.replication.wire.Members;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +57,7 @@ final class Absences {
         }
     }
 
-    /** MicroRaft would keep a leader that only learners answer. */
+    /** MicroRaft's own rule counts learners too, and can be neither changed nor turned off. This one includes it. */
     boolean leavesNoMajority() {
         long timeoutTicks = context.leaderTimeout().dividedBy(Timers.TICK);
         long absent = state.remoteVotingMembers().stream()
@@ -76,17 +75,17 @@ final class Absences {
                         != state.effectiveGroupMembers().getLogIndex()) {
             return Optional.empty();
         }
-        Members members = Models.members(state.committedGroupMembers());
-        return state.remoteMembers().stream()
-                .filter(member ->
-                        absences.containsKey(member) && absences.get(member).isLong())
+        return state.committedGroupMembers().getMembers().stream()
+                .filter(member -> !Models.isOut(member)
+                        && absences.containsKey(member)
+                        && absences.get(member).isLong())
                 .map(Models::member)
-                .filter(absent -> !members.getOutList().contains(absent) && leavesAPair(members, absent))
+                .filter(this::leavesAPair)
                 .findFirst();
     }
 
-    private boolean leavesAPair(Members members, Member absent) {
-        var others = members.getVotersList().stream()
+    private boolean leavesAPair(Member absent) {
+        var others = Models.members(state.committedGroupMembers()).getVotersList().stream()
                 .filter(voter -> !voter.equals(absent))
                 .toList();
         return others.size() == 2 && followers.caughtUp().containsAll(others);

@@ -67,6 +67,11 @@ final class Models {
         return ((Endpoint) endpoint).member();
     }
 
+    /** Only for an endpoint that is taken from a membership. */
+    static boolean isOut(RaftEndpoint endpoint) {
+        return ((Endpoint) endpoint).out();
+    }
+
     static Members members(RaftGroupMembers members) {
         return members(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
     }

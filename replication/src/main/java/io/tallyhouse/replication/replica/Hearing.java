@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.replica;
 
+import com.google.common.base.Suppliers;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.raft.LogPoints;
@@ -11,14 +12,26 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What the replicas that answered one round of probes know between them. */
-public record Hearing(List<Standing> standings) {
+public final class Hearing {
     private static final Comparator<Standing> NEWER = Comparator.comparingLong(Standing::getGeneration)
             .thenComparing(Standing::getLast, LogPoints.ORDER)
             .thenComparingLong(Standing::getCommitIndex)
             .thenComparing(standing -> standing.getSelf().getNode());
+
+    private final List<Standing> standings;
+    private final Optional<Standing> best;
+    // These two exist only if some replica has rows.
+    private final Supplier<LogPoint> bestLogOfAVoter = Suppliers.memoize(this::findBestLogOfAVoter);
+    private final Supplier<List<Attendance>> attendances = Suppliers.memoize(this::takeAttendances);
+
+    public Hearing(List<Standing> standings) {
+        this.standings = standings;
+        this.best = standings.stream().filter(Standing::hasEffective).max(NEWER);
+    }
 
     static Hearing of(Standing own, List<Standing> answers) {
         return new Hearing(Stream.concat(Stream.of(own), answers.stream()).toList());
@@ -28,9 +41,13 @@ public record Hearing(List<Standing> standings) {
         return group == Groups.ROOT ? "root" : "shard " + group;
     }
 
+    public List<Standing> standings() {
+        return standings;
+    }
+
     /** Empty if none has rows. */
     public Optional<Standing> best() {
-        return standings.stream().filter(Standing::hasEffective).max(NEWER);
+        return best;
     }
 
     public Optional<Standing> leader() {
@@ -58,6 +75,10 @@ public record Hearing(List<Standing> standings) {
 
     /** Only a voter can stand for election, so a floor that only a learner reaches might never be met. */
     LogPoint bestLogOfAVoter() {
+        return bestLogOfAVoter.get();
+    }
+
+    private LogPoint findBestLogOfAVoter() {
         Standing newest = best().orElseThrow();
         return standings.stream()
                 .filter(standing -> votes(standing, newest.getEffective())
@@ -160,8 +181,11 @@ public record Hearing(List<Standing> standings) {
     }
 
     private Stream<Attendance> attendances() {
-        LogPoint bestLog = bestLogOfAVoter();
-        return electorates().map(voters -> Attendance.of(voters, standings, bestLog));
+        return attendances.get().stream();
+    }
+
+    private List<Attendance> takeAttendances() {
+        return electorates().map(voters -> Attendance.of(voters, standings, bestLogOfAVoter())).toList();
     }
 
     private List<String> nodes(Function<Attendance, List<String>> kind) {

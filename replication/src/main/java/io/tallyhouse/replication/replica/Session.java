@@ -117,6 +117,7 @@ final class Session {
         } else if (probe.getFenceTerm() > context.log().state().getTerm()) {
             context.log().update(state -> state.setTerm(probe.getFenceTerm()).clearVotedFor());
         }
+        recordIfMadeUp();
         return standing();
     }
 
@@ -168,14 +169,17 @@ final class Session {
         rows().map(RowStore::applied)
                 .ifPresent(applied ->
                         standing.setGeneration(applied.getGeneration()).setWallTimeMs(applied.getWallTimeMs()));
-        // Done before anyone hears that this disk has caught up, so that its next reboot is a mere reboot.
-        if (state.getKnownOld() && !Attendance.isInDoubt(standing.build())) {
-            context.log().update(madeUp -> madeUp.setKnownOld(false));
-        }
         return standing.setHeardCommitted(state.getHeardCommitted())
-                .setKnownOld(context.log().state().getKnownOld())
+                .setKnownOld(state.getKnownOld() && Attendance.isInDoubt(standing.build()))
                 .setStopped(stoppage().isPresent())
                 .build();
+    }
+
+    /** Done before anyone hears that an old disk has caught up, so that its next reboot is a mere reboot. */
+    private void recordIfMadeUp() {
+        if (context.log().state().getKnownOld() && !standing().getKnownOld()) {
+            context.log().update(madeUp -> madeUp.setKnownOld(false));
+        }
     }
 
     /** A voter that has a leader and no earlier incarnation to replace has nothing to ask. */
@@ -183,6 +187,7 @@ final class Session {
         if (ended) {
             return;
         }
+        recordIfMadeUp();
         Standing own = standing();
         Members members = own.getCommitted();
         if (raft().flatMap(RaftGroup::leader).isPresent()
