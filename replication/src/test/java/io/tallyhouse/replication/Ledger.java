@@ -54,7 +54,7 @@ final class Ledger implements StateMachine {
         return count == null ? 0 : Longs.fromByteArray(count);
     }
 
-    private static byte[] key(long number) {
+    static byte[] key(long number) {
         return ByteBuffer.allocate(9).put((byte) 'r').putLong(number).array();
     }
 

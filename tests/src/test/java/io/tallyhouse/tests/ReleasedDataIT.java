@@ -8,20 +8,18 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.tests.harness.Archives;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -50,20 +48,14 @@ class ReleasedDataIT {
             .with("cluster.secret", "the secret of the test data directories, and of nothing else");
 
     static List<Path> releases() throws IOException {
-        try (Stream<Path> archives = Files.list(RELEASES)) {
-            return archives.sorted().toList();
-        }
+        return Archives.in(RELEASES);
     }
 
     @ParameterizedTest
     @MethodSource("releases")
     void aReleasesDirectoryServesWhatItHeldAndTakesMore(Path archive) throws Exception {
         TestNode node = cluster.nodes().getFirst();
-        node.powerOff();
-        node.wipeDisk();
-        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-            copy(zip.getPath("/"), node.disk());
-        }
+        Archives.unpack(archive, node);
         cluster.restartAndSettle();
 
         List<String> saved = Files.readAllLines(node.disk().resolve(TENANT_FILE));
@@ -108,11 +100,7 @@ class ReleasedDataIT {
         Files.write(
                 node.disk().resolve(TENANT_FILE),
                 List.of(credentials.name(), credentials.clientId(), credentials.clientSecret()));
-        Path archive = Files.createDirectories(RELEASES).resolve(System.getProperty("release") + ".zip");
-        Files.deleteIfExists(archive);
-        try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
-            copy(node.disk(), zip.getPath("/"));
-        }
+        Archives.pack(node.disk(), RELEASES.resolve(System.getProperty("release") + ".zip"));
     }
 
     private static Map<Long, Object> names(Pin pin) throws IOException {
@@ -120,20 +108,6 @@ class ReleasedDataIT {
                 CloseableIterable<Record> rows = pin.rows()) {
             return Streams.stream(rows)
                     .collect(Collectors.toMap(row -> (Long) row.getField("id"), row -> row.getField("name")));
-        }
-    }
-
-    /** RocksDB's notes about the machine that it ran on are left out. */
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> tree = Files.walk(from)) {
-            for (Path path : tree.toList()) {
-                Path target = to.resolve(from.relativize(path).toString());
-                if (Files.isDirectory(path)) {
-                    Files.createDirectories(target);
-                } else if (!path.getFileName().toString().matches("(LOG|OPTIONS).*")) {
-                    Files.copy(path, target);
-                }
-            }
         }
     }
 }

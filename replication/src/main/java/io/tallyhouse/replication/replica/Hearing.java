@@ -185,7 +185,9 @@ public final class Hearing {
     }
 
     private List<Attendance> takeAttendances() {
-        return electorates().map(voters -> Attendance.of(voters, standings, bestLogOfAVoter())).toList();
+        return electorates()
+                .map(voters -> Attendance.of(voters, standings, bestLogOfAVoter()))
+                .toList();
     }
 
     private List<String> nodes(Function<Attendance, List<String>> kind) {

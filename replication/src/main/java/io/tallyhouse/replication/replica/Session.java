@@ -64,7 +64,9 @@ final class Session {
     }
 
     void begin() {
-        if (stored != null && !context.log().state().getRecovering()) {
+        if (stored != null && stored.rows().isOutdated()) {
+            LOG.info("Group {} has rows of an earlier release, and waits to learn whose are kept", context.group());
+        } else if (stored != null && !context.log().state().getRecovering()) {
             run(stored);
         } else if (stored != null) {
             LOG.info("Group {} cannot prove its disk current, and waits to hear from its peers", context.group());
@@ -172,6 +174,7 @@ final class Session {
         return standing.setHeardCommitted(state.getHeardCommitted())
                 .setKnownOld(state.getKnownOld() && Attendance.isInDoubt(standing.build()))
                 .setStopped(stoppage().isPresent())
+                .setOutdated(rows().map(RowStore::isOutdated).orElse(false))
                 .build();
     }
 
@@ -244,7 +247,9 @@ final class Session {
 
     private void heardInGeneration(Standing own, List<Standing> answers) {
         Hearing heard = Hearing.of(own, answers);
-        heard.stoppage(context.group()).ifPresentOrElse(standstill::found, standstill::end);
+        heard.stoppage(context.group())
+                .or(() -> new Upgrade(heard).stoppage(context.group()))
+                .ifPresentOrElse(standstill::found, standstill::end);
         Optional<Standing> leader = heard.leader();
         boolean partnerWasLost = foundPartnerLost;
         foundPartnerLost = stored != null && leader.isEmpty() && heard.isPairWithLostVoter();
@@ -258,6 +263,8 @@ final class Session {
                                             source -> copyFrom(source.getSelf().getNode())));
         } else if (answers.stream().anyMatch(answer -> showsRemoval(own, answer.getCommitted()))) {
             replica.stopped(this, new RemovedException());
+        } else if (own.getOutdated()) {
+            upgrade(stored, own, new Upgrade(heard));
         } else if (vouched != null) {
             LOG.warn("An operator vouched for the disk of group {}", context.group());
             resume(stored, Recovery.vouched(own, answers));
@@ -273,6 +280,21 @@ final class Session {
             replica.reform(Reform.replacingLostVoter(own, context.log().state(), heard));
         } else {
             unblockElection(raft, stored, own, answers);
+        }
+    }
+
+    /** A source that is behind these rows soon passes them, and until then its copy would take them back. */
+    private void upgrade(StoredReplica from, Standing own, Upgrade upgrade) {
+        if (upgrade.chooses(own.getSelf())) {
+            LOG.info("Group {} goes on from this node's rows", context.group());
+            from.rows().choose();
+            if (!own.getRecovering()) {
+                run(from);
+            }
+        } else {
+            upgrade.source()
+                    .filter(source -> source.getCommitIndex() >= own.getCommitIndex())
+                    .ifPresent(source -> copyFrom(source.getSelf().getNode()));
         }
     }
 
@@ -332,7 +354,10 @@ final class Session {
     /** Entries that arrived meanwhile may have taken the rows past the copy, which would then take them back. */
     private void copyFrom(String source) {
         boolean started = copier.start(source, index -> {
-            if (stored == null || standing().getCommitIndex() < index) {
+            Standing own = standing();
+            if (stored == null
+                    || own.getCommitIndex() < index
+                    || (own.getOutdated() && own.getCommitIndex() == index)) {
                 replica.installIncoming();
             }
         });

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowStore {
     private static final int FORMAT_VERSION = 1;
+    /** Raise it in each release in which a state machine makes other rows of a command than it did before. */
+    private static final int RULES_VERSION = 2;
+
     private static final byte[] APPLIED_KEY = {(byte) 0xFF};
 
     private final Database database;
@@ -55,6 +58,7 @@ public final class RowStore {
         try {
             store.applied = Applied.newBuilder()
                     .setFormatVersion(FORMAT_VERSION)
+                    .setRulesVersion(RULES_VERSION)
                     .setMembers(founders)
                     .build();
             store.flush(_ -> {});
@@ -88,6 +92,16 @@ public final class RowStore {
         return applied;
     }
 
+    /** Whether an earlier release wrote these rows, so that another replica's may differ at the same entry. */
+    public boolean isOutdated() {
+        return applied.getRulesVersion() < RULES_VERSION;
+    }
+
+    /** Makes these the rows that the other replicas must copy. It is stored before any copy is taken. */
+    public synchronized void choose() {
+        applied = applied.toBuilder().setRulesVersion(RULES_VERSION).build();
+    }
+
     /** Applies the next entry, and returns the replies to its commands. */
     public synchronized List<ByteString> apply(Entry entry, StateMachine machine) {
         if (entry.getIndex() != applied.getIndex() + 1) {
@@ -113,6 +127,7 @@ public final class RowStore {
                 machine.rebuilt(Duration.ofMillis(entry.getRebuild().getGapMs()), position, rows);
                 return ByteString.EMPTY;
             });
+            choose();
         }
         broken = false;
         applied = applied.toBuilder()

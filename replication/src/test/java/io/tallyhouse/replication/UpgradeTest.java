@@ -1,0 +1,143 @@
+package io.tallyhouse.replication;
+
+import static io.tallyhouse.replication.TestCluster.GROUP;
+import static io.tallyhouse.replication.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.rows.Database;
+import io.tallyhouse.replication.rows.Databases;
+import io.tallyhouse.replication.rows.RocksTuning;
+import io.tallyhouse.replication.wire.Applied;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each replica has rows of an earlier release, which differ from the others' in one row. C is behind. */
+class UpgradeTest {
+    private static final List<String> NODES = List.of("a", "b", "c");
+    private static final byte[] APPLIED_KEY = {(byte) 0xFF};
+    private static final int COMMANDS = 10;
+    private static final int DIFFERING_ROW = 999;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void stopWithOutdatedRows(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.makeLeader("a");
+        cluster.node("c").stop();
+        cluster.fill("a", COMMANDS);
+        for (String id : NODES) {
+            cluster.node(id).stop();
+            makeOutdated(cluster.node(id));
+        }
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void allGoOnFromOneReplicasRowsAndCopyThemOnlyOnce() {
+        cluster.start("a", "b", "c");
+
+        assertAllAgree();
+        assertThat(cluster.awaitCount("a")).isEqualTo(COMMANDS);
+
+        cluster.node("a").stop();
+        cluster.start("a");
+        assertThat(cluster.countOn("a")).isEqualTo(COMMANDS);
+        assertThat(cluster.node("a").count("copies")).isZero();
+    }
+
+    @Test
+    void soDoMachinesThatHaveRebooted() throws IOException {
+        for (String id : NODES) {
+            Files.delete(cluster.node(id).mark());
+        }
+        cluster.start("a", "b", "c");
+
+        assertAllAgree();
+    }
+
+    @Test
+    void theOthersWaitForAVoterAndSayWhich() {
+        cluster.start("b", "c");
+        awaitStoppageFor("a");
+
+        cluster.start("a");
+
+        assertAllAgree();
+    }
+
+    @Test
+    void aRebuildGoesOnWithoutAVoterWhichThenCopiesTheRows() {
+        cluster.start("b", "c");
+        awaitStoppageFor("a");
+
+        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP))).isPresent();
+        assertThat(cluster.awaitCount("c")).isEqualTo(COMMANDS + Ledger.JUMP);
+        cluster.start("a");
+
+        assertAllAgree();
+    }
+
+    private void awaitStoppageFor(String silent) {
+        for (TestNode node : cluster.running()) {
+            eventually()
+                    .untilAsserted(() -> assertThat(node.replicas().stoppages())
+                            .flatExtracting(Stoppage::nodes)
+                            .containsExactly(silent));
+        }
+    }
+
+    private void assertAllAgree() {
+        cluster.awaitHealthy();
+        Set<String> versions = NODES.stream().map(this::differingRowOn).collect(Collectors.toSet());
+        assertThat(versions).hasSize(1).doesNotContain("c");
+        cluster.assertFilled("c", COMMANDS);
+    }
+
+    private String differingRowOn(String id) {
+        cluster.makeLeader(id);
+        return eventually()
+                .ignoreExceptionsInstanceOf(RequestException.class)
+                .until(
+                        () -> Futures.await(cluster.node(id)
+                                .groups()
+                                .query(GROUP, ByteString.copyFromUtf8(Integer.toString(DIFFERING_ROW)))),
+                        _ -> true)
+                .toStringUtf8();
+    }
+
+    private static void makeOutdated(TestNode node) throws IOException {
+        try (Databases databases = new RocksTuning(new Settings(Map.of()), new SimpleMeterRegistry())) {
+            Database rows = databases.open(node.directory.resolve("groups/" + GROUP + "/rows"));
+            rows.run(writable -> {
+                writable.put(Ledger.key(DIFFERING_ROW), node.id.getBytes(UTF_8));
+                return ByteString.EMPTY;
+            });
+            Applied applied = Applied.parseFrom(rows.stored(APPLIED_KEY));
+            rows.store(
+                    APPLIED_KEY, applied.toBuilder().clearRulesVersion().build().toByteArray());
+            rows.flush();
+            rows.close();
+        }
+    }
+}
