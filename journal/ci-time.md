@@ -28,6 +28,13 @@ We did not put `DiskPairsIT` beside the unit tests, though that would save four 
 A remote run returns only the end of its output. So a failed cluster prints the end of each node's log, and `scripts/test` repeats those
 lines and the failures last.
 
+## Where a reboot's time goes
+
+Both times near the limit were in the case of a silent machine, which took 2 s longer than that of a dead one on every run. A rebooted node
+probed all its peers, and a round lasts until its slowest answer. The silent machine accepts a connection and says nothing, so the round took
+its whole timeout, though that member was out and its answer was not needed. A replica now skips a member that is out and not connected.
+Most of the rest is the JVM's start and the opening of 25 RocksDBs.
+
 ## A test that raced
 
 `ExpiryBacklogIT` killed its node with 1.47 million snapshots left, and expected some to be left after the restart. At its 200,000 a second

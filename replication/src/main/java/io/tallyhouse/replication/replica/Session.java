@@ -3,6 +3,7 @@ package io.tallyhouse.replication.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.raft.GroupContext;
@@ -210,13 +211,21 @@ final class Session {
                 .setHoldFrom(copier.holdFrom())
                 .setFenceTerm(raft == null ? recovery.fenceTerm() : 0)
                 .build();
-        var _ = Probes.ask(context.transport(), replica.peers(own), probe)
+        var _ = Probes.ask(context.transport(), worthAsking(own), probe)
                 .thenAccept(answers -> context.loop().execute(() -> {
                     if (!ended) {
                         context.loop().schedule(this::round, isWaiting(answers) ? WAITING_ROUND : RUNNING_ROUND);
                         heard(answers);
                     }
                 }));
+    }
+
+    /** A round lasts until its slowest answer, and a machine that is gone for good would cost it the whole timeout. */
+    private List<String> worthAsking(Standing own) {
+        List<String> out = Lists.transform(own.getEffective().getOutList(), Member::getNode);
+        return replica.peers(own).stream()
+                .filter(node -> !out.contains(node) || context.transport().isConnected(node))
+                .toList();
     }
 
     /** For rows, for witnesses, or to be made a voter. */
