@@ -1,14 +1,11 @@
 package io.tallyhouse.worker.ingest;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Scheduling;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /**
@@ -20,14 +17,27 @@ final class Encoders implements AutoCloseable {
     private static final long LARGE_BYTES = 256 << 20;
 
     private final ExecutorService threads;
-    private final LoadingCache<Integer, Semaphore> tenantShares;
-    private final Semaphore large = new Semaphore(1, true);
+    private final Places small;
+    private final Places large = new Places(1);
+
+    /** Ends a task that would otherwise wait for the large allowance in a place that a small one could use. */
+    private static final class Outgrown extends RuntimeException {
+        Outgrown() {
+            super(null, null, false, false);
+        }
+    }
 
     /** Counts the memory of one task's rows. */
     final class Allowance {
+        private final int tenant;
+        private Places places;
         private long usedBytes;
         private long postBytes;
-        private boolean isLarge;
+
+        private Allowance(int tenant, Places places) {
+            this.tenant = tenant;
+            this.places = places;
+        }
 
         /** Whether the task should take no further post. */
         boolean isSpent() {
@@ -45,36 +55,44 @@ final class Encoders implements AutoCloseable {
                 throw Failure.TOO_LARGE.because(
                         "as rows, the post takes over %d MiB; send fewer at once".formatted(LARGE_BYTES >> 20));
             }
-            if (usedBytes > SMALL_BYTES && !isLarge) {
-                large.acquireUninterruptibly();
-                isLarge = true;
+            if (usedBytes > SMALL_BYTES && places == small) {
+                if (!large.tryTake(tenant)) {
+                    throw new Outgrown();
+                }
+                small.giveBack(tenant);
+                places = large;
             }
         }
     }
 
     Encoders(int count) {
         threads = Executors.newFixedThreadPool(
-                count,
+                count + 1,
                 Scheduling.PATIENT.threads(
                         Thread.ofPlatform().name("ingest-", 0).daemon().factory()));
-        tenantShares = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(Math.ceilDiv(count, 2), true));
+        small = new Places(count);
     }
 
-    /** The task must let go of its rows before it returns. */
+    /** The task may be begun twice, so it must make all its rows before it stores any, and let go of them before it returns. */
     <T> T run(int tenant, Function<Allowance, T> task) {
-        Semaphore share = tenantShares.get(tenant);
-        share.acquireUninterruptibly();
-        Allowance allowance = new Allowance();
         try {
-            return Futures.await(CompletableFuture.supplyAsync(() -> task.apply(allowance), threads));
-        } finally {
-            large.release(allowance.isLarge ? 1 : 0);
-            share.release();
+            return run(new Allowance(tenant, small), task);
+        } catch (Outgrown _) {
+            return run(new Allowance(tenant, large), task);
         }
     }
 
     @Override
     public void close() {
         threads.shutdown();
+    }
+
+    private <T> T run(Allowance allowance, Function<Allowance, T> task) {
+        allowance.places.take(allowance.tenant).join();
+        try {
+            return Futures.await(CompletableFuture.supplyAsync(() -> task.apply(allowance), threads));
+        } finally {
+            allowance.places.giveBack(allowance.tenant);
+        }
     }
 }

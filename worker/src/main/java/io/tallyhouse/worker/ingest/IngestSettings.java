@@ -11,7 +11,9 @@ public final class IngestSettings {
             250,
             "The least time between one node's commits of events to a table, unless a batch is full");
     public static final Setting<Integer> THREADS = Setting.count(
-            "ingest.threads", 16, "How many batches of events one node writes at once. One tenant may use half");
+            "ingest.threads",
+            16,
+            "How many batches of events one node writes at once. A quarter are kept for tenants that have none");
 
     public static final List<Setting<?>> ALL = List.of(BATCH_INTERVAL, THREADS);
 

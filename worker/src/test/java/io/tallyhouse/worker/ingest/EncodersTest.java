@@ -1,0 +1,63 @@
+package io.tallyhouse.worker.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EncodersTest {
+    @ParameterizedTest
+    @CsvSource({"1, 12", "50, 1"})
+    void backfillsOfFourTenantsDoNotDelayAFifth(long mebibytes, int atOnce) {
+        CompletableFuture<Void> stored = new CompletableFuture<>();
+        AtomicInteger storing = new AtomicInteger();
+        try (Encoders encoders = new Encoders(16)) {
+            List<CompletableFuture<Integer>> backfills = IntStream.range(0, 32)
+                    .mapToObj(post -> start(encoders, post % 4, memory -> {
+                        memory.use(mebibytes << 20);
+                        storing.incrementAndGet();
+                        stored.join();
+                        return post;
+                    }))
+                    .toList();
+            await().until(() -> storing.get() >= atOnce);
+
+            assertThat(start(encoders, 5, _ -> 7))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .isEqualTo(7);
+
+            stored.complete(null);
+            assertThat(backfills.stream().mapToInt(CompletableFuture::join))
+                    .isEqualTo(IntStream.range(0, 32).boxed().toList());
+            assertThat(storing).hasValue(32);
+        }
+    }
+
+    @Test
+    void tenantsTakeTurnsHoweverManyTasksEachHas() {
+        Places places = new Places(1);
+        List<Integer> order = new ArrayList<>();
+        for (int tenant : List.of(1, 1, 1, 1, 2, 2, 3)) {
+            var _ = places.take(tenant).thenRun(() -> order.add(tenant));
+        }
+        for (int task = 0; task < 7; task++) {
+            places.giveBack(order.get(task));
+        }
+
+        assertThat(order).containsExactly(1, 1, 2, 3, 1, 2, 1);
+    }
+
+    private static CompletableFuture<Integer> start(
+            Encoders encoders, int tenant, Function<Encoders.Allowance, Integer> task) {
+        return CompletableFuture.supplyAsync(() -> encoders.run(tenant, task), Thread::startVirtualThread);
+    }
+}
