@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * One tenant's standing on this node. Each bucket fills at the whole cluster's rate, and pays for what other nodes
@@ -22,6 +24,12 @@ final class Account {
     private static final double REJECTIONS_PER_SECOND = 50;
     private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
 
+    /**
+     * @param configured those that the operator has given in the settings
+     * @param isHeldBack whether a tenant has long been waiting in one of this node's queues
+     */
+    record Defaults(Map<Limit, Long> values, Set<Limit> configured, IntPredicate isHeldBack) {}
+
     private static final class Meter {
         final Bucket bucket;
         long used;
@@ -33,8 +41,8 @@ final class Account {
     }
 
     private final int tenant;
-    private final Map<Limit, Long> defaults;
-    private final Committers committers;
+    private final Defaults defaults;
+    private final ActiveTenants active;
     private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
     private final Bucket rejections;
     private Map<Limit, Long> overrides = Map.of();
@@ -45,16 +53,16 @@ final class Account {
     private int connectionsElsewhere;
     private int slowdown = 1;
 
-    Account(int tenant, Map<Limit, Long> defaults, Committers committers, long nowNanos) {
+    Account(int tenant, Defaults defaults, ActiveTenants active, long nowNanos) {
         this.tenant = tenant;
         this.defaults = defaults;
-        this.committers = committers;
+        this.active = active;
         this.rejections = new Bucket(Duration.ofSeconds(1), nowNanos);
         Limit.RATES.forEach(limit -> meters.put(limit, new Meter(limit, nowNanos)));
     }
 
     synchronized long allowed(Limit limit) {
-        return requireNonNull(overrides.getOrDefault(limit, defaults.get(limit)));
+        return requireNonNull(overrides.getOrDefault(limit, defaults.values().get(limit)));
     }
 
     synchronized Map<Limit, Long> overrides() {
@@ -69,7 +77,7 @@ final class Account {
         }
     }
 
-    /** A default is there to protect others, so it holds nobody back while they are idle. */
+    /** A default is there to protect others, so it binds only a tenant that is over its share of a full node. */
     synchronized long waitNanos(Limit limit, long nowNanos) {
         Bucket bucket = meter(limit).bucket;
         if (bucket.waitNanos(nowNanos) > 0 && !binds(limit, nowNanos)) {
@@ -100,14 +108,9 @@ final class Account {
         pay(limit, cost, nowNanos);
     }
 
-    /** An operator who has raised a limit wants the tenant to reach it. */
-    synchronized boolean isPaced(Limit limit, long nowNanos) {
-        return allowed(limit) <= requireNonNull(defaults.get(limit)) && committers.anyBut(tenant, nowNanos);
-    }
-
     /** Spaces out the replies to commits that were rejected. That slows a writer in a loop, and no commit that lands. */
     synchronized long holdRejectionNanos(long nowNanos) {
-        if (!committers.anyBut(tenant, nowNanos)) {
+        if (!active.anyBut(tenant, nowNanos)) {
             return 0;
         }
         long holdNanos = Math.min(LONGEST_HOLD_NANOS, rejections.waitNanos(nowNanos));
@@ -181,13 +184,14 @@ final class Account {
     private void pay(Limit limit, long cost, long nowNanos) {
         meter(limit).used += cost;
         meter(limit).bucket.spend((double) cost * slowdownOf(limit) / allowed(limit), nowNanos);
-        if (isCommits(limit)) {
-            committers.saw(tenant, nowNanos);
-        }
+        active.saw(tenant, nowNanos);
     }
 
     private boolean binds(Limit limit, long nowNanos) {
-        return overrides.containsKey(limit) || slowdownOf(limit) > 1 || committers.anyBut(tenant, nowNanos);
+        return overrides.containsKey(limit)
+                || defaults.configured().contains(limit)
+                || slowdownOf(limit) > 1
+                || (active.anyBut(tenant, nowNanos) && defaults.isHeldBack().test(tenant));
     }
 
     private int slowdownOf(Limit limit) {

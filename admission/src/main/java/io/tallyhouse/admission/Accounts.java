@@ -1,6 +1,7 @@
 package io.tallyhouse.admission;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.tallyhouse.admission.proto.TenantReport;
 import io.tallyhouse.admission.proto.UsageReport;
 import io.tallyhouse.model.Settings;
@@ -8,7 +9,9 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** Every tenant's account on this node, and what keeps them in step with the other nodes'. */
@@ -20,20 +23,25 @@ public final class Accounts {
 
     private final Map<Integer, Account> byTenant = new ConcurrentHashMap<>();
     private final Map<String, Heard> byNode = new ConcurrentHashMap<>();
-    private final Map<Limit, Long> defaults;
-    private final Committers committers;
+    private final Account.Defaults defaults;
+    private final ActiveTenants active;
     private final LongSupplier nanoTime;
     private long limitsVersion;
 
-    Accounts(Settings settings, LongSupplier nanoTime) {
-        this.defaults =
-                Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Limit.class), limit -> settings.get(limit.setting())));
-        this.committers = new Committers(nanoTime.getAsLong());
+    Accounts(Settings settings, IntPredicate isHeldBack, LongSupplier nanoTime) {
+        Set<Limit> all = EnumSet.allOf(Limit.class);
+        this.defaults = new Account.Defaults(
+                Maps.immutableEnumMap(Maps.toMap(all, limit -> settings.get(limit.setting()))),
+                Sets.immutableEnumSet(Sets.filter(
+                        all,
+                        limit -> settings.given().containsKey(limit.setting().key()))),
+                isHeldBack);
+        this.active = new ActiveTenants(nanoTime.getAsLong());
         this.nanoTime = nanoTime;
     }
 
     public Map<Limit, Long> defaults() {
-        return defaults;
+        return defaults.values();
     }
 
     public Usage usage(int tenant) {
@@ -64,16 +72,19 @@ public final class Accounts {
         }
     }
 
-    boolean othersCommit(int tenant) {
-        return committers.anyBut(tenant, nanoTime.getAsLong());
+    boolean severalAreActive() {
+        return active.areSeveral(nanoTime.getAsLong());
+    }
+
+    boolean othersAreActive(int tenant) {
+        return active.anyBut(tenant, nanoTime.getAsLong());
     }
 
     Account of(int tenant) {
         Account known = byTenant.get(tenant);
         return known != null
                 ? known
-                : byTenant.computeIfAbsent(
-                        tenant, _ -> new Account(tenant, defaults, committers, nanoTime.getAsLong()));
+                : byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, defaults, active, nanoTime.getAsLong()));
     }
 
     void hear(String node, UsageReport report) {

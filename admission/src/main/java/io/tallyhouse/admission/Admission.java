@@ -5,7 +5,6 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, for every port of a node, whether a tenant's request runs now, waits or is refused. No method blocks or
@@ -22,10 +21,14 @@ public final class Admission {
     private final LongSupplier nanoTime;
 
     public Admission(Settings settings, LongSupplier nanoTime, MeterRegistry metrics) {
+        this(settings, Runtime.getRuntime().availableProcessors(), nanoTime, metrics);
+    }
+
+    Admission(Settings settings, int coreCount, LongSupplier nanoTime, MeterRegistry metrics) {
         this.enabled = settings.get(AdmissionSettings.ENABLED);
-        this.accounts = new Accounts(settings, nanoTime);
+        this.queues = new Queues(settings, coreCount, nanoTime, metrics);
+        this.accounts = new Accounts(settings, queues::holdBack, nanoTime);
         this.refusals = new RecentRefusals(accounts);
-        this.queues = new Queues(settings, nanoTime, metrics);
         this.nanoTime = nanoTime;
     }
 
@@ -50,21 +53,20 @@ public final class Admission {
         return enabled ? accounts.of(tenant).allowed(limit) : Long.MAX_VALUE;
     }
 
-    /** Whether the work on this thread has other tenants' commits to keep out of the way of. */
-    public boolean othersCommit() {
-        return enabled && accounts.othersCommit(FairGroups.TENANT.orElse(FairGroups.MAINTENANCE));
+    /** Whether the work on this thread has other tenants' requests to keep out of the way of. */
+    public boolean othersAreActive() {
+        return enabled && accounts.othersAreActive(FairGroups.TENANT.orElse(FairGroups.MAINTENANCE));
     }
 
-    /** Refuses what {@link #admit} would refuse at once, and charges nothing: for before a body is read. */
+    /** Whether the cores were full a moment ago. Other programs can keep them so for ever. */
+    public boolean isFull() {
+        return enabled && queues.isFull();
+    }
+
+    /** Refuses a tenant that is over a limit, and charges nothing: for before a body is read. */
     public void check(int tenant, Work kind, long requestBytes) {
         if (enabled) {
-            Work work = kind.sized(requestBytes);
-            Account account = accounts.of(tenant);
-            account.check(work.limit(), nanoTime.getAsLong());
-            Pacer pacer = pacer(account, work);
-            if (pacer != null) {
-                pacer.check(tenant);
-            }
+            accounts.of(tenant).check(kind.sized(requestBytes).limit(), nanoTime.getAsLong());
         }
     }
 
@@ -75,18 +77,12 @@ public final class Admission {
         }
         Work work = kind.sized(requestBytes);
         Account account = accounts.of(tenant);
-        long cost = work.cost(requestBytes);
         if (work == Work.INGEST || work == Work.FILE) {
             // A post ends in a commit, and its tenant needs the same protection as one that sends its own.
             account.checkAndSpend(Limit.COMMITS, 1, nanoTime.getAsLong());
         }
-        account.checkAndSpend(work.limit(), cost, nanoTime.getAsLong());
-        long weight = work.weight(work == Work.STORE ? cost + requestBytes : cost);
-        Pacer pacer = pacer(account, work);
-        return pacer == null
-                ? queue(tenant, work, weight)
-                : new PacedPass(
-                        tenant, work, pacer, pacer.enter(tenant, cost).thenApply(_ -> queue(tenant, work, weight)));
+        account.checkAndSpend(work.limit(), work.cost(requestBytes), nanoTime.getAsLong());
+        return new QueuedPass(tenant, account, work, requestBytes, queues, nanoTime);
     }
 
     /** @param fingerprint the same for a request that is sent again */
@@ -94,9 +90,8 @@ public final class Admission {
         if (!enabled) {
             return Pass.FREE;
         }
-        FairQueue queue = queues.of(Work.SIGN_IN);
-        Turn turn = queue.enter(-1 - Math.floorMod(fingerprint, STRANGER_GROUPS), 1);
-        return new QueuedPass(null, Work.SIGN_IN, queue, turn, nanoTime);
+        int group = -1 - Math.floorMod(fingerprint, STRANGER_GROUPS);
+        return new QueuedPass(group, null, Work.SIGN_IN, 0, queues, nanoTime);
     }
 
     /** Charges a stranger who has proved to be a tenant. Any earlier, and others could use up that tenant's limit. */
@@ -117,16 +112,10 @@ public final class Admission {
     }
 
     void tick() {
-        queues.tick();
+        queues.tick(accounts.severalAreActive());
     }
 
-    private @Nullable Pacer pacer(Account account, Work work) {
-        Bulk kind = work.bulk();
-        return kind != null && account.isPaced(work.limit(), nanoTime.getAsLong()) ? queues.pacerOf(kind) : null;
-    }
-
-    private Pass queue(int tenant, Work work, long weight) {
-        FairQueue queue = queues.of(work);
-        return new QueuedPass(accounts.of(tenant), work, queue, queue.enter(tenant, weight), nanoTime);
+    void measured(double coresBusy) {
+        queues.measured(coresBusy);
     }
 }

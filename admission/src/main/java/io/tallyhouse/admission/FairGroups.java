@@ -24,10 +24,10 @@ record FairGroups(Groups groups, Queues queues) implements Groups {
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
         int caller = TENANT.orElse(MAINTENANCE);
         FairQueue queue = queues.ofShard(group);
-        Turn turn;
+        long weight = (caller == MAINTENANCE ? MAINTENANCE_WEIGHT : 1) + command.size() / BYTES_PER_WEIGHT;
+        Turn turn = new Turn(caller, weight, true);
         try {
-            turn = queue.enter(
-                    caller, (caller == MAINTENANCE ? MAINTENANCE_WEIGHT : 1) + command.size() / BYTES_PER_WEIGHT);
+            queue.enter(turn, true);
         } catch (RequestException overloaded) {
             return CompletableFuture.failedFuture(overloaded);
         }
@@ -53,7 +53,8 @@ record FairGroups(Groups groups, Queues queues) implements Groups {
 
     private CompletableFuture<ByteString> send(int group, ByteString command, FairQueue queue, Turn turn) {
         CompletableFuture<ByteString> reply = groups.propose(group, command);
-        var _ = reply.whenComplete((_, failure) -> queue.leave(turn, failure == null, 0));
+        var _ = reply.whenComplete(
+                (_, failure) -> queue.leave(turn, failure == null ? Pass.Outcome.DONE : Pass.Outcome.FAILED));
         return reply;
     }
 }

@@ -21,11 +21,14 @@ import org.slf4j.LoggerFactory;
 public final class Pulse implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
     private static final long TICK_MS = 20;
+    /** Linux counts idle time in steps of 10 ms. */
+    private static final long CORES_MS = 100;
+
     private static final long REPORT_MS = 250;
     private static final long LIMITS_MS = 1000;
 
     /** One for each job, so that none waits for another. */
-    private static final int THREADS = 4;
+    private static final int THREADS = 5;
 
     private final Admission admission;
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
@@ -36,6 +39,8 @@ public final class Pulse implements AutoCloseable {
     public Pulse(Admission admission) {
         this.admission = admission;
         repeat(TICK_MS, admission::tick);
+        CoreMeter cores = new CoreMeter();
+        repeat(CORES_MS, () -> admission.measured(cores.busy()));
     }
 
     /**

@@ -1,20 +1,54 @@
 package io.tallyhouse.admission;
 
+import io.tallyhouse.model.RequestException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** @param account null for a stranger, who is queued but not charged */
-record QueuedPass(@Nullable Account account, Work work, FairQueue queue, Turn place, LongSupplier nanoTime)
-        implements Pass {
+/** A request that takes its turn at the cores, and then in the queue for its kind of work. */
+final class QueuedPass implements Pass {
     /** A writer that loops on a bad commit would otherwise have the whole limit to waste. */
     private static final int REJECTED_COMMIT_COST = 25;
 
     private static final long MAX_PAUSE_NANOS = 1_000_000_000;
 
+    private final @Nullable Account account;
+    private final Work work;
+    private final LongSupplier nanoTime;
+    private final @Nullable FairQueue cores;
+    private final FairQueue queue;
+    private final Turn atCores;
+    private final Turn inQueue;
+    private final CompletableFuture<Void> turn;
+
+    /**
+     * Enters the queues, or throws a refusal.
+     *
+     * @param account null for a stranger, who is queued but not charged
+     */
+    QueuedPass(int caller, @Nullable Account account, Work work, long bytes, Queues queues, LongSupplier nanoTime) {
+        this.account = account;
+        this.work = work;
+        this.nanoTime = nanoTime;
+        this.cores = queues.coresFor(work);
+        this.queue = queues.of(work);
+        this.atCores = new Turn(caller, work.weight(bytes), work == Work.COMMIT);
+        this.inQueue = new Turn(caller, atCores.weight, atCores.hurried);
+        if (cores != null) {
+            cores.enter(atCores, true);
+        }
+        if (cores == null || atCores.granted.state() == CompletableFuture.State.SUCCESS) {
+            enterQueue(true);
+            this.turn = inQueue.granted;
+        } else {
+            // A refusal here would start the next waiter, whose refusal would start the next, all on one stack.
+            this.turn = atCores.granted.thenCompose(_ -> enterQueue(false));
+        }
+    }
+
     @Override
     public CompletableFuture<Void> turn() {
-        return place.granted;
+        return turn;
     }
 
     @Override
@@ -39,7 +73,30 @@ record QueuedPass(@Nullable Account account, Work work, FairQueue queue, Turn pl
         if (account != null && lateCost > 0) {
             account.spend(work.limit(), lateCost, nanoTime.getAsLong());
         }
-        queue.leave(place, outcome == Outcome.DONE, work.weight(lateCost));
+        queue.leave(inQueue, outcome);
+        leaveCores(outcome);
         return account != null && wasted ? account.holdRejectionNanos(nanoTime.getAsLong()) : 0;
+    }
+
+    private CompletableFuture<Void> enterQueue(boolean mayRefuse) {
+        try {
+            queue.enter(inQueue, mayRefuse);
+        } catch (RequestException refusal) {
+            leaveCores(Outcome.FAILED);
+            throw refusal;
+        }
+        if (inQueue.granted.state() != CompletableFuture.State.SUCCESS) {
+            var _ = inQueue.granted.exceptionally(_ -> {
+                leaveCores(Outcome.FAILED);
+                return null;
+            });
+        }
+        return inQueue.granted;
+    }
+
+    private void leaveCores(Outcome outcome) {
+        if (cores != null) {
+            cores.leave(atCores, outcome, inQueue.sinceNanos);
+        }
     }
 }

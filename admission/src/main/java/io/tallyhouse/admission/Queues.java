@@ -1,106 +1,79 @@
 package io.tallyhouse.admission;
 
-import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
-import io.tallyhouse.admission.FairQueue.Patience;
 import io.tallyhouse.model.Settings;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** A node's fair queues. */
+/**
+ * A node's fair queues. Requests to both ports first share the cores, in slots whose number follows how busy those are.
+ * The queues behind have a fixed number, and bound what is under way when very many tenants are each within their share.
+ */
 final class Queues {
-    private static final Patience COMMITS =
-            new Patience(Duration.ofSeconds(1), Duration.ofMillis(100), Duration.ofSeconds(2));
+    private static final Duration LEASE = Duration.ofSeconds(1);
+    private static final Duration CATALOG_LEASE = Duration.ofSeconds(2);
+    /** A transfer that lasts longer is paced by its client. */
+    private static final Duration STORE_LEASE = Duration.ofMillis(250);
+    /** The cores may be full of other programs' work, so heavy tenants always keep these. */
+    private static final int FEWEST_CORE_SLOTS = 4 * Turn.SLOTS_PER_CORE;
 
-    /** Some stock clients never resend, so these wait where a commit would be refused. */
-    private static final Patience OTHERS =
-            new Patience(Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofSeconds(1));
+    private static final int OWN_CORE_SLOTS = 2 * Turn.SLOTS_PER_CORE;
+    private static final double MAX_GROWTH = 2;
 
-    private static final Patience STORE =
-            new Patience(Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofMillis(250));
-
-    /** However busy commits are, the rest keep these. */
-    private static final int MIN_OTHER_SLOTS = 4;
-
-    /** Calls that wait for a query have their own queue, or they would hold the few slots that commits leave. */
-    private static final int QUERY_SLOTS = 512;
-
-    /** Three of the largest, each of which spends most of its time waiting for its shard. */
-    private static final int MIN_LARGE_SLOTS = 3 * Turn.MAX_SLOTS;
-    /** However busy commits are, bulk work keeps a tenth of its share. */
-    private static final double MAX_BULK_DIVISOR = 10;
-
-    private static final int TICKS_AVERAGED = 8;
-
-    private final FairQueue commits;
-    private final FairQueue others;
-    private final FairQueue ddl;
-    private final FairQueue listings;
-    private final FairQueue largeCommits;
+    private final FairQueue cores;
+    private final FairQueue catalog;
     private final FairQueue store;
+    /** Calls that wait for a query use nothing meanwhile, so they must not hold the others' slots. */
     private final FairQueue queries;
+
     private final Map<Integer, FairQueue> shards = new ConcurrentHashMap<>();
     private final Map<String, FairQueue> byName;
-    private final Map<Bulk, Pacer> pacers;
-    private final double bulkCores;
-    private final int idleOtherSlots;
-    private final int shardSlots;
+    private final int slots;
+    private final double fullShare;
+    private final int mostCoreSlots;
+    private final int restingCoreSlots;
     private final LongSupplier nanoTime;
-    private double commitsUnderWay;
-    private volatile int otherSlots;
+    private volatile int coreSlots;
+    private volatile boolean shared;
+    private volatile boolean full;
 
-    Queues(Settings settings, LongSupplier nanoTime, MeterRegistry metrics) {
-        int commitSlots = settings.get(AdmissionSettings.COMMIT_SLOTS);
-        int storeSlots = settings.get(AdmissionSettings.STORE_SLOTS);
-        this.idleOtherSlots = settings.get(AdmissionSettings.OTHER_SLOTS);
-        this.otherSlots = idleOtherSlots;
-        this.shardSlots = settings.get(AdmissionSettings.SHARD_SLOTS);
+    Queues(Settings settings, int coreCount, LongSupplier nanoTime, MeterRegistry metrics) {
+        this.slots = settings.get(AdmissionSettings.SLOTS);
+        this.fullShare = settings.get(AdmissionSettings.FULL_PERCENT) / 1e2;
+        // The rest of the catalog's slots are for the tenants within their share.
+        this.mostCoreSlots = Math.max(FEWEST_CORE_SLOTS, slots - slots / 4);
+        this.restingCoreSlots = Math.clamp((long) coreCount * Turn.SLOTS_PER_CORE, FEWEST_CORE_SLOTS, mostCoreSlots);
+        this.coreSlots = restingCoreSlots;
         this.nanoTime = nanoTime;
-        this.commits = new FairQueue("this node", () -> commitSlots, COMMITS, nanoTime);
-        this.others = new FairQueue("this node", () -> otherSlots, OTHERS, nanoTime);
-        this.ddl = new FairQueue("this node", () -> otherSlots, OTHERS, nanoTime);
-        this.listings = new FairQueue("this node", () -> otherSlots, OTHERS, nanoTime);
-        this.largeCommits = new FairQueue("this node", () -> Math.max(MIN_LARGE_SLOTS, otherSlots), OTHERS, nanoTime);
-        this.store = new FairQueue("the store", () -> storeSlots, STORE, nanoTime);
-        this.queries = new FairQueue("this node", () -> QUERY_SLOTS, OTHERS, nanoTime);
-        this.byName = Map.of(
-                "commits", commits,
-                "others", others,
-                "ddl", ddl,
-                "listings", listings,
-                "large-commits", largeCommits,
-                "store", store,
-                "queries", queries);
+        this.cores = new FairQueue(
+                "this node's CPU", () -> shared ? coreSlots : Integer.MAX_VALUE, OWN_CORE_SLOTS, LEASE, nanoTime);
+        this.catalog = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
+        this.store = new FairQueue("the store", () -> Math.ceilDiv(slots, 2), 0, STORE_LEASE, nanoTime);
+        this.queries = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
+        this.byName = Map.of("cores", cores, "catalog", catalog, "store", store, "queries", queries);
         byName.forEach((name, queue) -> {
             metrics.gauge("tallyhouse.admission.slots", Tags.of("queue", name), queue, FairQueue::heldSlots);
             metrics.gauge("tallyhouse.admission.waiting", Tags.of("queue", name), queue, FairQueue::waiting);
         });
-        this.bulkCores =
-                Runtime.getRuntime().availableProcessors() * settings.get(AdmissionSettings.BULK_PERCENT) / 1e2;
-        this.pacers = Maps.toMap(EnumSet.allOf(Bulk.class), kind -> new Pacer(kind, bulkCores, nanoTime));
-        pacers.forEach((kind, pacer) ->
-                metrics.gauge("tallyhouse.admission.paced", Tags.of("work", kind.label()), pacer, Pacer::waiting));
+        metrics.gauge("tallyhouse.admission.core.slots", this, queues -> queues.coreSlots);
+    }
+
+    /** Null for work that mostly waits, for threads or workers that have fair queues of their own. */
+    @Nullable
+    FairQueue coresFor(Work work) {
+        return work == Work.INGEST || of(work) == queries ? null : cores;
     }
 
     FairQueue of(Work work) {
         return switch (work) {
-            case COMMIT -> commits;
             case STORE, INGEST, FILE, RESULT -> store;
             case QUERY, QUERY_STATE -> queries;
-            case DDL -> ddl;
-            case LISTING -> listings;
-            case LARGE_COMMIT, RESTORE -> largeCommits;
-            default -> others;
+            default -> catalog;
         };
-    }
-
-    Pacer pacerOf(Bulk kind) {
-        return Objects.requireNonNull(pacers.get(kind));
     }
 
     FairQueue ofShard(int shard) {
@@ -108,21 +81,34 @@ final class Queues {
         return known != null
                 ? known
                 : shards.computeIfAbsent(
-                        shard, _ -> new FairQueue("shard " + shard, () -> shardSlots, COMMITS, nanoTime));
+                        shard,
+                        _ -> new FairQueue("shard " + shard, () -> Math.ceilDiv(slots, 4), 0, CATALOG_LEASE, nanoTime));
+    }
+
+    boolean holdBack(int tenant) {
+        return byName.values().stream().anyMatch(queue -> queue.holdsBack(tenant));
+    }
+
+    boolean isFull() {
+        return full;
     }
 
     /**
-     * Commits under way are their rate times their latency. Dividing by that makes other work give way both when there
-     * are more commits and when it slows them down, with no target latency to set.
+     * Steers the cores' common slots to the number that just fills the cores. They pass one request a core only while
+     * some wait, so that a flood which begins on an idle node does not find a large number.
+     *
+     * @param busy the share of the cores' time that was used since the last call
      */
-    void tick() {
-        commitsUnderWay += (commits.heldSlots() - commitsUnderWay) / TICKS_AVERAGED;
-        otherSlots = Math.max(
-                Math.min(MIN_OTHER_SLOTS, idleOtherSlots), (int) Math.round(idleOtherSlots / (1 + commitsUnderWay)));
-        long kindsWaiting =
-                pacers.values().stream().filter(pacer -> pacer.waiting() > 0).count();
-        double coresEach = bulkCores / Math.min(MAX_BULK_DIVISOR, 1 + commitsUnderWay) / Math.max(1, kindsWaiting);
-        pacers.values().forEach(pacer -> pacer.tick(coresEach));
+    void measured(double busy) {
+        full = busy >= fullShare;
+        double growth = Math.min(MAX_GROWTH, Math.pow(fullShare / busy, 2));
+        int most = cores.waiting() > 0 ? mostCoreSlots : restingCoreSlots;
+        coreSlots = Math.clamp(Math.round(coreSlots * growth), FEWEST_CORE_SLOTS, most);
+    }
+
+    /** @param isShared whether there is more than one tenant to share the cores */
+    void tick(boolean isShared) {
+        shared = isShared;
         byName.values().forEach(FairQueue::tick);
         shards.values().forEach(FairQueue::tick);
     }

@@ -1,7 +1,9 @@
 package io.tallyhouse.admission;
 
-import java.util.Iterator;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -15,43 +17,72 @@ final class Slots {
     private static final long MIN_USUAL_NANOS = 1_000_000;
 
     private final Set<Turn> running = new LinkedHashSet<>();
+    private final Multiset<Integer> ownByCaller = HashMultiset.create();
     private final long longestLeaseNanos;
     private long usualNanos = MIN_USUAL_NANOS;
-    private int held;
+    private int common;
 
     Slots(long longestLeaseNanos) {
         this.longestLeaseNanos = longestLeaseNanos;
     }
 
-    int held() {
-        return held;
+    int common() {
+        return common;
+    }
+
+    int own(int caller) {
+        return ownByCaller.count(caller);
     }
 
     void take(Turn turn, long nowNanos) {
         turn.sinceNanos = nowNanos;
         running.add(turn);
-        held += turn.slots();
+        if (turn.isOwn) {
+            ownByCaller.add(turn.caller, turn.slots());
+        } else {
+            common += turn.slots();
+        }
     }
 
     /** Tracks the median time by small steps, which a minority of stalled turns cannot move. */
     void giveBack(Turn turn, boolean succeeded, long nowNanos) {
-        if (running.remove(turn)) {
-            held -= turn.slots();
-        }
+        free(turn);
         if (succeeded) {
             long step = Long.signum(nowNanos - turn.sinceNanos - usualNanos) * usualNanos / ESTIMATE_STEPS;
             usualNanos = Math.clamp(usualNanos + step, MIN_USUAL_NANOS, longestLeaseNanos);
         }
     }
 
-    void lapse(long nowNanos) {
-        for (Iterator<Turn> turns = running.iterator(); turns.hasNext(); ) {
-            Turn turn = turns.next();
-            long leaseNanos = Math.max(LEASE_NANOS_PER_SLOT * turn.slots(), USUAL_TIMES_PER_LEASE * usualNanos);
-            if (nowNanos - turn.sinceNanos > Math.min(leaseNanos, longestLeaseNanos)) {
-                turns.remove();
-                held -= turn.slots();
-            }
+    /** In slots times nanoseconds, as is {@link #use}. */
+    long expectedUse(Turn turn) {
+        return turn.weight * usualNanos;
+    }
+
+    long use(Turn turn, long nowNanos) {
+        return turn.slots() * Math.min(nowNanos - turn.sinceNanos, longestLeaseNanos);
+    }
+
+    List<Turn> lapse(long nowNanos) {
+        List<Turn> lapsed = running.stream()
+                .filter(turn -> nowNanos - turn.sinceNanos > leaseNanos(turn))
+                .toList();
+        lapsed.forEach(this::free);
+        return lapsed;
+    }
+
+    private long leaseNanos(Turn turn) {
+        long shortNanos = Math.max(LEASE_NANOS_PER_SLOT * turn.slots(), USUAL_TIMES_PER_LEASE * usualNanos);
+        return turn.isLong() ? longestLeaseNanos : Math.min(shortNanos, longestLeaseNanos);
+    }
+
+    private void free(Turn turn) {
+        if (!running.remove(turn)) {
+            return;
+        }
+        if (turn.isOwn) {
+            ownByCaller.remove(turn.caller, turn.slots());
+        } else {
+            common -= turn.slots();
         }
     }
 }

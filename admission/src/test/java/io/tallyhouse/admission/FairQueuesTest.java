@@ -59,7 +59,7 @@ class FairQueuesTest {
 
     @Test
     void aBurstWaitsAndIsNotRefused() {
-        TestNode node = TestNode.with(Map.of("admission.commit-slots", "10"));
+        TestNode node = TestNode.with(Map.of("admission.slots", "10"));
         List<Pass> burst = admit(node, 1, Work.COMMIT, 900);
 
         for (int index = 0; index < burst.size(); index++) {
@@ -70,22 +70,8 @@ class FairQueuesTest {
     }
 
     @Test
-    void otherWorkGivesWayToCommitsButNeverStops() {
-        TestNode node = TestNode.with(Map.of());
-        List<Pass> idle = admit(node, 1, Work.READ, 96);
-        assertThat(started(idle)).isEqualTo(96);
-        idle.forEach(pass -> pass.finish(Pass.Outcome.DONE, 0));
-
-        admit(node, 2, Work.COMMIT, 500);
-        node.advanceMs(30);
-
-        assertThat(started(admit(node, 1, Work.READ, 96))).isEqualTo(4);
-        assertThat(started(admit(node, 3, Work.COMMIT, 1))).isEqualTo(1);
-    }
-
-    @Test
     void requestsThatAreStuckDoNotKeepTheirSlots() {
-        TestNode node = TestNode.with(Map.of("admission.commit-slots", "10"));
+        TestNode node = TestNode.with(Map.of("admission.slots", "10"));
         List<Pass> stuck = admit(node, 1, Work.COMMIT, 10);
         List<Pass> later = admit(node, 2, Work.COMMIT, 20);
         assertThat(started(later)).isZero();
@@ -101,7 +87,7 @@ class FairQueuesTest {
         List<String> sent = new CopyOnWriteArrayList<>();
         List<CompletableFuture<ByteString>> replies = new CopyOnWriteArrayList<>();
         Groups shards =
-                TestNode.with(Map.of("admission.shard-slots", "1")).admission().sharing(new Recorder(sent, replies));
+                TestNode.with(Map.of("admission.slots", "1")).admission().sharing(new Recorder(sent, replies));
         for (String caller : "1111110002".split("")) {
             ByteString command = ByteString.copyFromUtf8(caller);
             var _ = caller.equals("0")

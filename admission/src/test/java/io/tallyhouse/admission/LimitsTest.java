@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LimitsTest {
@@ -44,18 +45,23 @@ class LimitsTest {
     }
 
     @Test
-    void aDefaultBindsOnlyWhileAnotherTenantCommitsOnAnyNode() {
-        node.run(TENANT, Work.COMMIT, 0, 1);
-        assertThat(node.run(TENANT, Work.DDL, 0, 50_000)).isEqualTo(50_000);
-
-        peer.run(OTHER, Work.COMMIT, 0, 1);
+    void aDefaultBindsOnlyATenantThatIsHeldBackBesideAnother() {
+        peer.run(OTHER, Work.READ, 0, 1);
         peer.reportTo(node, Map.of());
-        node.advanceMs(1000);
-        node.run(TENANT, Work.COMMIT, 0, 1);
-        assertThat(node.run(TENANT, Work.DDL, 0, 50_000)).isEqualTo(100);
-
-        node.advanceMs(5000);
         assertThat(node.run(TENANT, Work.DDL, 0, 50_000)).isEqualTo(50_000);
+
+        node.advanceMs(200);
+        IntStream.range(0, 1000).forEach(_ -> node.admission().admit(TENANT, Work.DDL, 0));
+        node.advanceMs(1100);
+        assertThatThrownBy(() ->
+                        IntStream.range(0, 200).forEach(_ -> node.admission().admit(TENANT, Work.DDL, 0)))
+                .hasMessageContaining("'ddl' of 100");
+    }
+
+    @Test
+    void aLimitInTheSettingsAlwaysBinds() {
+        assertThat(TestNode.with(Map.of("limit.ddl", "10")).run(TENANT, Work.DDL, 0, 5000))
+                .isEqualTo(101);
     }
 
     @Test

@@ -17,7 +17,7 @@ final class Simulation {
         long slowestRefusalMs;
     }
 
-    private final TestNode node = TestNode.with(Map.of("admission.commit-slots", "100"));
+    private final TestNode node = TestNode.with(Map.of("admission.slots", "100"));
     private final Deque<Runnable> running = new ArrayDeque<>();
     private long nowMs;
     private int mostRunning;

@@ -14,7 +14,8 @@ record TestNode(Admission admission, AtomicLong nanos) {
     }
 
     static TestNode with(Map<String, String> settings, AtomicLong nanos) {
-        return new TestNode(new Admission(new Settings(settings), nanos::get, new SimpleMeterRegistry()), nanos);
+        return new TestNode(
+                new Admission(new Settings(settings), Machine.CORES, nanos::get, new SimpleMeterRegistry()), nanos);
     }
 
     void advanceMs(long ms) {

@@ -158,7 +158,7 @@ final class Node implements AutoCloseable {
         Groups groups = admission.sharing(direct);
         ObjectStore objects = store.objects();
         TableShards shards =
-                new TableShards(groups, new MappedShards(cluster), objects, settings, admission::othersCommit);
+                new TableShards(groups, new MappedShards(cluster), objects, settings, admission::othersAreActive);
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(
                 groups,

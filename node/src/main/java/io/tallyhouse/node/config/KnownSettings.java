@@ -51,6 +51,10 @@ public final class KnownSettings {
     static void check(Settings settings) {
         List<String> keys = ALL.stream().map(Setting::key).toList();
         for (String key : settings.given().keySet()) {
+            if (AdmissionSettings.REMOVED.containsKey(key)) {
+                throw new IllegalArgumentException("delete the setting '%s', which no longer exists: %s"
+                        .formatted(key, AdmissionSettings.REMOVED.get(key)));
+            }
             if (!keys.contains(key)) {
                 String nearest = keys.stream()
                         .min(Comparator.comparingInt(known -> difference(known, key)))

@@ -13,9 +13,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class MixedBenchIT {
-    /** A busy machine must not refuse the only request of a kind. */
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(3).with("admission.enabled", false);
+    static final TestCluster CLUSTER = new TestCluster(3);
 
     @Test
     void sendsEveryKindOfRequestAndChecksTheAnswers(@TempDir Path directory) throws IOException {

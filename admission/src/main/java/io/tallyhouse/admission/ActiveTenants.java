@@ -1,7 +1,7 @@
 package io.tallyhouse.admission;
 
-/** The last two tenants to commit: enough to tell any tenant whether it has the cluster to itself. */
-final class Committers {
+/** The last two tenants to send a request: enough to tell any tenant whether it has the cluster to itself. */
+final class ActiveTenants {
     private static final long RECENT_NANOS = 5_000_000_000L;
 
     /** Writing no more often keeps the fields in every core's cache. */
@@ -16,12 +16,12 @@ final class Committers {
     private volatile Sighting latest;
     private volatile Sighting other;
 
-    Committers(long nowNanos) {
+    ActiveTenants(long nowNanos) {
         latest = new Sighting(0, nowNanos - RECENT_NANOS);
         other = latest;
     }
 
-    /** A sighting that is lost to a race is made again by the next commit. */
+    /** A sighting that is lost to a race is made again by the next request. */
     void saw(int tenant, long nowNanos) {
         Sighting last = latest;
         if (nowNanos - (last.tenant() == tenant ? last : other).atNanos() > REFRESH_NANOS) {
@@ -30,6 +30,10 @@ final class Committers {
             }
             latest = new Sighting(tenant, nowNanos);
         }
+    }
+
+    boolean areSeveral(long nowNanos) {
+        return anyBut(latest.tenant(), nowNanos);
     }
 
     boolean anyBut(int tenant, long nowNanos) {
