@@ -11,10 +11,7 @@ import io.tallyhouse.client.http.Json;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,32 +29,14 @@ import picocli.CommandLine.Option;
             "  tallyhouse bench mixed --steady --rate 10000 --seconds 600 --part 1/3 --start-at T --url URL,URL,URL"
         })
 final class MixedBench extends Benchmark {
-    private final long freshSeed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
-
-    @Option(names = "--rate", paramLabel = "N", description = "Native commits a second. The full load has 10,000.")
-    int rate = Math.max(50, Workload.peakRateFor(CORES) / 10);
-
-    @Option(names = "--seconds", paramLabel = "S", description = "How long the timed part lasts (default: 30).")
-    int seconds = 30;
-
-    @Option(names = "--warm-up", paramLabel = "S", description = "Seconds of rising load before it (default: 20).")
-    int warmUpSeconds = 20;
-
-    @Option(
-            names = "--history-every",
-            paramLabel = "N",
-            description = "Give only one table in N its 60 days of history, to prepare faster (default: 1).")
-    int historyEvery = 1;
-
-    @Option(
-            names = "--seed",
-            paramLabel = "N",
-            description = "Repeat a run's load (default: a new one, or --start-at).")
-    @Nullable
-    Long seed;
-
     @Mixin
-    SteadyOptions steady = new SteadyOptions();
+    MixOptions load = new MixOptions();
+
+    @Option(
+            names = "--burst",
+            paramLabel = "N",
+            description = "Halfway through, N tables each get a stock engine's load and append within 4 s.")
+    int burstTables;
 
     @Mixin
     PartOptions parts = new PartOptions();
@@ -82,7 +61,7 @@ final class MixedBench extends Benchmark {
     /** Holds are not shortened: writers' credentials last no longer, and renewing them would be a load of its own. */
     @Override
     Map<String, String> defaultSettings() {
-        return steady.settings();
+        return load.steady.settings();
     }
 
     @Override
@@ -100,27 +79,11 @@ final class MixedBench extends Benchmark {
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        MixedRun run = new MixedRun(target, mix(), parts.part(), steady.tableProperties());
-        return new Result(run.measure(timed(), parts.clock(workload)));
+        MixedRun run = new MixedRun(target, mix(), parts.part(), load.steady.tableProperties());
+        return new Result(run.measure(load.describe(mix(), given.isNamed()), parts.clock(workload)));
     }
 
     private Mix mix() {
-        return new Mix(
-                rate,
-                seconds,
-                steady.leadInSeconds() + warmUpSeconds,
-                steady.wanted ? steady.staggerSeconds : 0,
-                historyEvery,
-                Objects.requireNonNullElse(seed, Objects.requireNonNullElse(parts.startSecond, freshSeed)));
-    }
-
-    private String timed() {
-        return "the mixed load of seed %d, with history in %s; %s"
-                .formatted(
-                        mix().seed(),
-                        historyEvery == 1 ? "every table" : "one table in " + historyEvery,
-                        steady.wanted
-                                ? "in the steady state; " + steady.shortened(given.isNamed())
-                                : "not the steady state");
+        return load.mix(load.seconds, burstTables, parts.startSecond);
     }
 }

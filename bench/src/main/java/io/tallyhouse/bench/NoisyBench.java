@@ -1,19 +1,22 @@
 package io.tallyhouse.bench;
 
 import com.google.common.base.Preconditions;
+import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.Metrics;
-import io.tallyhouse.bench.load.Plan;
+import io.tallyhouse.bench.load.Part;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
-import io.tallyhouse.bench.load.TimedRun;
-import io.tallyhouse.bench.load.Timings;
-import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
-import io.tallyhouse.bench.load.Writers;
+import io.tallyhouse.bench.mixed.Kind;
+import io.tallyhouse.bench.mixed.Mix;
+import io.tallyhouse.bench.mixed.MixedReport;
+import io.tallyhouse.bench.mixed.MixedRun;
+import io.tallyhouse.bench.mixed.Slice;
 import io.tallyhouse.bench.noisy.Noise;
 import io.tallyhouse.bench.noisy.Offence;
 import io.tallyhouse.bench.noisy.Offenders;
+import io.tallyhouse.bench.noisy.Poster;
 import io.tallyhouse.bench.noisy.Strain;
 import io.tallyhouse.bench.noisy.Window;
 import io.tallyhouse.model.Futures;
@@ -27,7 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,13 +39,13 @@ import picocli.CommandLine.Option;
         name = "noisy",
         sortOptions = false,
         description = {
-            "Time honest tenants' commits in quiet, beside each kind of bad neighbour, and beside all at once.",
+            "Time each kind of request of the mixed load in quiet, beside each kind of bad neighbour, and beside all at once.",
             "--seconds is the length of each of these windows (default: 30)."
         },
         footerHeading = "%nExamples:%n",
         footer = {
-            "  tallyhouse bench noisy --json noisy.json",
-            "  tallyhouse bench noisy --set admission.enabled=false --json noisy-off.json",
+            "  tallyhouse bench noisy --steady --json noisy.json",
+            "  tallyhouse bench noisy --steady --set admission.enabled=false --json noisy-off.json",
             "  tallyhouse bench noisy --only huge,crowd"
         })
 final class NoisyBench extends Benchmark {
@@ -53,13 +55,14 @@ final class NoisyBench extends Benchmark {
     private static final Duration SCRAPE_LEAD = Duration.ofMillis(500);
 
     @Mixin
-    LoadOptions load;
+    MixOptions load = new MixOptions();
 
     @Option(
             names = "--only",
             split = ",",
             paramLabel = "NAME",
-            description = "Some of tables, table-flood, connections, retry-storm, huge and crowd.")
+            description =
+                    "Some of tables, table-flood, connections, retry-storm, huge, crowd, backfills, wide-commits and wide-loads.")
     List<String> only = new ArrayList<>();
 
     @Option(names = "--scale", paramLabel = "X", description = "Shrinks or grows the offenders (default: 1).")
@@ -68,75 +71,93 @@ final class NoisyBench extends Benchmark {
     @Option(names = "--property", paramLabel = "KEY=VALUE", description = "A property for every honest table.")
     Map<String, String> properties = new LinkedHashMap<>();
 
-    record NoisyReport(List<Window> windows, boolean withinTarget, WriterReport writers, Verdict check)
-            implements Report {
+    record NoisyReport(List<Window> windows, boolean withinTarget, MixedReport whole) implements Report {
         @Override
         public boolean passed() {
-            return check.passed();
+            return whole.check().passed();
         }
 
         @Override
         public void print(PrintWriter out) {
-            windows.forEach(window -> WriterReport.line(out, window.noise(), window.describe(windows.getFirst())));
-            WriterReport.line(out, "sent late by", writers.generatorLateness());
-            WriterReport.line(out, "check", check);
+            WriterReport.line(out, "timed", whole.timed());
+            windows.forEach(window -> window.print(out, windows.getFirst()));
+            out.println();
+            WriterReport.line(out, "sent late by", whole.writers().generatorLateness());
+            WriterReport.line(out, "target", withinTarget ? "met in every window" : "MISSED");
+            WriterReport.line(out, "check", whole.check());
         }
     }
 
     @Override
     Workload workload() {
-        Preconditions.checkArgument(scale > 0 && windowSeconds() > 0, "the scale and the duration must be positive");
-        int rate = load.rateOr(Workload.peakRateFor(CORES));
-        return load.oneFileEach(
-                rate,
-                stages().size() * (windowSeconds() + GAP_SECONDS),
-                load.tablesOr(Math.clamp(3L * rate, 1, 30_000)));
+        Preconditions.checkArgument(scale > 0 && load.seconds > 0, "the scale and the duration must be positive");
+        return mix().workload();
+    }
+
+    @Override
+    Map<String, String> defaultSettings() {
+        return load.steady.settings();
     }
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
         List<List<Offence>> stages = stages();
-        Offenders offenders = new Offenders(target, scale, windowSeconds(), stages);
-        TimedRun run = TimedRun.prepare(target, workload, properties, new Writers.Style(false, false));
+        Offenders offenders = new Offenders(target, scale, load.seconds, stages);
+        Poster poster = new Poster(target);
+        Map<String, String> tableProperties = new LinkedHashMap<>(load.steady.tableProperties());
+        tableProperties.putAll(properties);
+        MixedRun run = new MixedRun(target, mix(), Part.WHOLE, tableProperties);
         RunClock clock = RunClock.startingSoon(workload);
-        List<CompletableFuture<Map<String, Long>>> answers = new ArrayList<>();
+        poster.start(clock, workload.endNanos());
+        List<CompletableFuture<Noise.Result>> answers = new ArrayList<>();
         for (List<Offence> offences : stages) {
-            long fromNanos = startNanos(workload, answers.size());
-            answers.add(CompletableFuture.supplyAsync(() -> offenders.start(offences), clock.at(fromNanos))
+            Slice window = window(workload, answers.size());
+            answers.add(CompletableFuture.supplyAsync(() -> offenders.start(offences), clock.at(window.fromNanos()))
                     .thenCombineAsync(
-                            CompletableFuture.runAsync(() -> {}, clock.at(fromNanos + windowNanos())),
+                            CompletableFuture.runAsync(() -> {}, clock.at(window.toNanos())),
                             (Noise noise, Void _) -> noise.stop(),
                             Thread::startVirtualThread));
         }
         // Between the windows, since a scrape is work too.
         List<CompletableFuture<Metrics>> scrapes = IntStream.rangeClosed(0, stages.size())
                 .mapToObj(stage -> CompletableFuture.supplyAsync(
-                        target::metrics, clock.at(startNanos(workload, stage) - SCRAPE_LEAD.toNanos())))
+                        target::metrics, clock.at(window(workload, stage).fromNanos() - SCRAPE_LEAD.toNanos())))
                 .toList();
-        WriterReport writers = run.measure(clock);
-
-        Timings times = run.writers().commitTimes();
+        MixedReport whole = run.measure(load.describe(mix(), given.isNamed()), clock);
         Set<Integer> attacked = offenders.shards();
-        List<Window> windows = new ArrayList<>();
-        for (List<Offence> offences : stages) {
-            long fromNanos = startNanos(workload, windows.size());
-            Predicate<Plan.Entry> during =
-                    commit -> commit.dueNanos() >= fromNanos && commit.dueNanos() < fromNanos + windowNanos();
-            windows.add(new Window(
-                    offences.isEmpty()
-                            ? "quiet"
-                            : offences.size() == 1 ? offences.getFirst().label() : "together",
-                    times.of(during),
-                    times.of(during.and(commit -> attacked.contains(
-                            run.fleet().tables().get(commit.table()).shard()))),
-                    Strain.between(
-                            Futures.await(scrapes.get(windows.size())),
-                            Futures.await(scrapes.get(windows.size() + 1)),
-                            windowSeconds() + GAP_SECONDS),
-                    Futures.await(answers.get(windows.size()))));
+        List<Window> windows = IntStream.range(0, stages.size())
+                .mapToObj(stage -> new Window(
+                        label(stages.get(stage)),
+                        kinds(run, poster, window(workload, stage)),
+                        kinds(run, poster, window(workload, stage).on(attacked::contains)),
+                        Strain.between(
+                                Futures.await(scrapes.get(stage)),
+                                Futures.await(scrapes.get(stage + 1)),
+                                secondsBefore(stage + 1) - secondsBefore(stage)),
+                        Futures.await(answers.get(stage))))
+                .toList();
+        boolean withinTarget = windows.stream()
+                .allMatch(window -> window.harmed(windows.getFirst()).isEmpty());
+        return new NoisyReport(windows, withinTarget, whole);
+    }
+
+    private Mix mix() {
+        return load.mix(secondsBefore(stages().size()), 0, null);
+    }
+
+    private static Map<String, Latency> kinds(MixedRun run, Poster poster, Slice slice) {
+        Map<String, Latency> kinds = new LinkedHashMap<>(run.latencies(slice));
+        kinds.remove(Kind.OTHERS_SENT_LATE_BY.key());
+        kinds.put("upload", run.uploads(slice));
+        kinds.put(Poster.KIND, poster.latency(slice));
+        return kinds;
+    }
+
+    private static String label(List<Offence> offences) {
+        if (offences.isEmpty()) {
+            return "quiet";
         }
-        boolean withinTarget = windows.stream().allMatch(window -> window.isAsGoodAs(windows.getFirst()));
-        return new NoisyReport(windows, withinTarget, writers, run.check(0));
+        return offences.size() == 1 ? offences.getFirst().label() : "together";
     }
 
     private List<List<Offence>> stages() {
@@ -148,23 +169,26 @@ final class NoisyBench extends Benchmark {
         List<List<Offence>> stages = new ArrayList<>();
         stages.add(List.of());
         chosen.forEach(offence -> stages.add(List.of(offence)));
-        if (chosen.size() > 1) {
-            stages.add(chosen);
+        List<Offence> together =
+                chosen.stream().filter(offence -> !offence.isHonest()).toList();
+        if (together.size() > 1) {
+            stages.add(together);
         }
         // It shows how much of a difference is only the passing of time.
         stages.add(List.of());
         return stages;
     }
 
-    private long startNanos(Workload workload, int stage) {
-        return workload.warmUpNanos() + stage * (windowNanos() + TimeUnit.SECONDS.toNanos(GAP_SECONDS));
+    private Slice window(Workload workload, int stage) {
+        long fromNanos = workload.warmUpNanos() + TimeUnit.SECONDS.toNanos(secondsBefore(stage));
+        return Slice.between(fromNanos, fromNanos + TimeUnit.SECONDS.toNanos(load.seconds));
     }
 
-    private long windowNanos() {
-        return TimeUnit.SECONDS.toNanos(windowSeconds());
-    }
-
-    private int windowSeconds() {
-        return load.secondsOr(30);
+    /** Backfills that have been accepted can take as long again to land. */
+    private int secondsBefore(int stage) {
+        return stages().stream()
+                .limit(stage)
+                .mapToInt(offences -> (offences.contains(Offence.BACKFILLS) ? 2 : 1) * load.seconds + GAP_SECONDS)
+                .sum();
     }
 }

@@ -50,16 +50,15 @@ final class Errand {
     private final Tally tally;
     private final RunClock clock;
     private final long dueNanos;
-    private final boolean timed;
+    private final int shard;
     private boolean started;
 
-    /** @param timed whether it is due after the warm-up */
-    Errand(Driver driver, Tally tally, RunClock clock, long dueNanos, boolean timed) {
+    Errand(Driver driver, Tally tally, RunClock clock, long dueNanos, int shard) {
         this.driver = driver;
         this.tally = tally;
         this.clock = clock;
         this.dueNanos = dueNanos;
-        this.timed = timed;
+        this.shard = shard;
     }
 
     /** On the run's clock. */
@@ -95,9 +94,7 @@ final class Errand {
     }
 
     void record(Kind kind, long nanos) {
-        if (timed) {
-            tally.record(kind, nanos);
-        }
+        tally.record(kind, dueNanos, shard, nanos);
     }
 
     void recordWhole(Kind kind, boolean succeeded) {

@@ -40,7 +40,7 @@ public enum Kind {
         return targetMs;
     }
 
-    String key() {
+    public String key() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

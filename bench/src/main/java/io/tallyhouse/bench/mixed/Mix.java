@@ -9,8 +9,10 @@ import io.tallyhouse.bench.load.Workload;
  * @param rate native commits a second, after the warm-up
  * @param staggerSeconds if not 0, tables start over that long
  * @param historyEvery one table in this many starts with months of partitions
+ * @param burstTables how many more engines' appends come at once, halfway through, each to another table
  */
-public record Mix(int rate, int seconds, int warmUpSeconds, int staggerSeconds, int historyEvery, long seed) {
+public record Mix(
+        int rate, int seconds, int warmUpSeconds, int staggerSeconds, int historyEvery, int burstTables, long seed) {
     static final int TICK_MS = 1000;
 
     private static final int FEWEST_TABLES = 32;
@@ -19,6 +21,7 @@ public record Mix(int rate, int seconds, int warmUpSeconds, int staggerSeconds, 
 
     public Mix {
         Preconditions.checkArgument(historyEvery > 0, "--history-every must be positive");
+        Preconditions.checkArgument(burstTables >= 0, "--burst must not be negative");
     }
 
     /** As a report describes it. */
@@ -33,7 +36,7 @@ public record Mix(int rate, int seconds, int warmUpSeconds, int staggerSeconds, 
 
     /** Each takes an append about every 10 s. They have no native writers, beside which it could not land. */
     int engineTables() {
-        return Math.max(FEWEST_TABLES, tables() / 10);
+        return Math.max(FEWEST_TABLES, tables() / 10) + burstTables;
     }
 
     Workload workload(int tableCount, int tickMs) {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 
 /** One generator's part of a mixed load, from its tables' creation to the check. */
 public final class MixedRun {
-    private record Due(long nanos, Consumer<Errand> work) {}
+    private record Due(long nanos, int shard, Consumer<Errand> work) {}
 
     private final Target target;
     private final Schedule schedule;
@@ -79,38 +79,49 @@ public final class MixedRun {
                 Thread.ofPlatform().name("errands").daemon()::start);
         WriterReport writers = writes.measure(clock);
         Futures.await(others);
-        Map<String, Latency> kinds = new LinkedHashMap<>();
-        Stream.of(Kind.values()).forEach(kind -> kinds.put(kind.key(), latency(kind)));
+        Map<String, Latency> kinds =
+                latencies(Slice.between(schedule.writes().workload().warmUpNanos(), Long.MAX_VALUE));
         return new MixedReport(timed, writers, kinds, tally.misses(), sightings.count() + engines.loadsSeen(), check());
+    }
+
+    /** By kind, once the run has ended. */
+    public Map<String, Latency> latencies(Slice slice) {
+        Map<String, Latency> kinds = new LinkedHashMap<>();
+        Stream.of(Kind.values()).forEach(kind -> kinds.put(kind.key(), latency(kind, slice)));
+        return kinds;
+    }
+
+    public Latency uploads(Slice slice) {
+        return writes.writers().uploadTimes().of(in(slice));
     }
 
     private List<Due> errands() {
         List<Due> errands = new ArrayList<>();
         schedule.queries()
-                .forEach(query -> errands.add(new Due(query.dueNanos(), errand -> queries.run(errand, query))));
+                .forEach(query -> errands.add(new Due(
+                        query.dueNanos(), shardOf(writes, query.table()), errand -> queries.run(errand, query))));
         Plan plan = schedule.appends();
         IntStream.range(plan.history(), plan.commits()).forEach(index -> {
             long nanos = plan.commit(index).dueNanos();
             errands.add(new Due(
                     nanos,
+                    shardOf(appends, plan.commit(index).table()),
                     errand -> engines.run(errand, index, schedule.burstTimes().contains(nanos))));
         });
         IntStream.range(0, schedule.swaps().size()).forEach(index -> {
             Schedule.Swap swap = schedule.swaps().get(index);
-            errands.add(new Due(swap.dueNanos(), errand -> swaps.run(errand, index, swap)));
+            errands.add(new Due(swap.dueNanos(), Slice.UNKNOWN_SHARD, errand -> swaps.run(errand, index, swap)));
         });
         errands.sort(Comparator.comparingLong(Due::nanos));
         return errands;
     }
 
     private void runAll(List<Due> errands, RunClock clock) {
-        long warmUpNanos = schedule.writes().workload().warmUpNanos();
         try (Driver driver = Driver.secondary(target.trust(), target.urls().size());
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Due due : errands) {
                 clock.awaitUnlessPast(due.nanos());
-                threads.execute(
-                        () -> run(due, new Errand(driver, tally, clock, due.nanos(), due.nanos() >= warmUpNanos)));
+                threads.execute(() -> run(due, new Errand(driver, tally, clock, due.nanos(), due.shard())));
             }
         } catch (InterruptedException stopped) {
             throw new IllegalStateException("the generator was interrupted", stopped);
@@ -127,22 +138,29 @@ public final class MixedRun {
         }
     }
 
-    private Latency latency(Kind kind) {
+    private Latency latency(Kind kind, Slice slice) {
         long tickNanos = TimeUnit.MILLISECONDS.toNanos(Mix.TICK_MS);
         return switch (kind) {
-            case COMMIT_OF_1_FILE -> commits(commit -> commit.files() == 1);
+            case COMMIT_OF_1_FILE -> commits(slice, commit -> commit.files() == 1);
             case COMMIT_OF_2_TO_6_FILES ->
-                commits(commit -> commit.files() > 1 && commit.files() < Shapes.FEWEST_BACKFILL_FILES);
-            case COMMIT_OF_50_TO_500_FILES -> commits(commit -> commit.files() >= Shapes.FEWEST_BACKFILL_FILES);
-            case COMMIT_ON_A_TICK -> commits(commit -> commit.dueNanos() % tickNanos == 0);
-            case COMMIT_BETWEEN_TICKS -> commits(commit -> commit.dueNanos() % tickNanos != 0);
-            default -> tally.latency(kind);
+                commits(slice, commit -> commit.files() > 1 && commit.files() < Shapes.FEWEST_BACKFILL_FILES);
+            case COMMIT_OF_50_TO_500_FILES -> commits(slice, commit -> commit.files() >= Shapes.FEWEST_BACKFILL_FILES);
+            case COMMIT_ON_A_TICK -> commits(slice, commit -> commit.dueNanos() % tickNanos == 0);
+            case COMMIT_BETWEEN_TICKS -> commits(slice, commit -> commit.dueNanos() % tickNanos != 0);
+            default -> tally.latency(kind, slice);
         };
     }
 
-    private Latency commits(Predicate<Plan.Entry> which) {
-        long warmUpNanos = schedule.writes().workload().warmUpNanos();
-        return writes.writers().commitTimes().of(which.and(commit -> commit.dueNanos() >= warmUpNanos));
+    private Latency commits(Slice slice, Predicate<Plan.Entry> which) {
+        return writes.writers().commitTimes().of(which.and(in(slice)));
+    }
+
+    private Predicate<Plan.Entry> in(Slice slice) {
+        return commit -> slice.has(commit.dueNanos(), shardOf(writes, commit.table()));
+    }
+
+    private static int shardOf(TimedRun run, int table) {
+        return run.fleet().tables().get(table).shard();
     }
 
     private Verdict check() {

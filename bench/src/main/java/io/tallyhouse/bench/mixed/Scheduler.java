@@ -29,6 +29,7 @@ final class Scheduler {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Mix.TICK_MS);
     private static final long BURST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LONE_BURST_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private record Draft(long dueNanos, int table, int files) {}
 
@@ -64,6 +65,7 @@ final class Scheduler {
             drawWrite(nanos, table);
             drawOthers(nanos, table);
         }
+        drawLoneBurst();
         addHistories(writes, HotSet.BACKFILLED_TABLE, mix.tables());
         addLargestTablesHistory();
         return new Schedule(
@@ -103,6 +105,15 @@ final class Scheduler {
         } else if (kind < APPEND_SHARE + QUERY_SHARE + SWAP_SHARE && part.has(table)) {
             swaps.add(new Schedule.Swap(nanos, part.local(table)));
         }
+    }
+
+    private void drawLoneBurst() {
+        long startNanos = (mix.workload().warmUpNanos() + endNanos) / 2;
+        random.longs(mix.burstTables(), startNanos, Math.min(endNanos, startNanos + LONE_BURST_NANOS))
+                .forEach(nanos -> {
+                    appendTimes.add(nanos);
+                    burstTimes.add(nanos);
+                });
     }
 
     /** The tables take turns, so that two appends to one are seconds apart. */

@@ -12,13 +12,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The times, misses and wrong answers of all requests but the native writers'. */
 final class Tally {
-    private final Map<Kind, Queue<Long>> nanos = new ConcurrentHashMap<>();
+    private record Time(long dueNanos, int shard, long nanos) {}
+
+    private final Map<Kind, Queue<Time>> nanos = new ConcurrentHashMap<>();
     private final Map<String, Ledger.Trouble> misses = new ConcurrentHashMap<>();
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
 
     /** A negative time is a miss. */
-    void record(Kind kind, long timeNanos) {
-        timesOf(kind).add(timeNanos);
+    void record(Kind kind, long dueNanos, int shard, long timeNanos) {
+        timesOf(kind).add(new Time(dueNanos, shard, timeNanos));
     }
 
     void countMiss(Kind kind, Reply reply) {
@@ -29,8 +31,10 @@ final class Tally {
         problems.add(problem);
     }
 
-    Latency latency(Kind kind) {
-        return Latency.of(timesOf(kind).stream().mapToLong(Long::longValue));
+    Latency latency(Kind kind, Slice slice) {
+        return Latency.of(timesOf(kind).stream()
+                .filter(time -> slice.has(time.dueNanos(), time.shard()))
+                .mapToLong(Time::nanos));
     }
 
     Map<String, Ledger.Trouble> misses() {
@@ -41,7 +45,7 @@ final class Tally {
         return List.copyOf(problems);
     }
 
-    private Queue<Long> timesOf(Kind kind) {
+    private Queue<Time> timesOf(Kind kind) {
         return nanos.computeIfAbsent(kind, _ -> new ConcurrentLinkedQueue<>());
     }
 }

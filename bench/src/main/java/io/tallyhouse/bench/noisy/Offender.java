@@ -19,6 +19,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.util.UUIDUtil;
 
 /** A tenant that sends each request once, to any node, and takes no notice of {@code Retry-After}. */
 record Offender(Tenant tenant, List<URI> nodes, AtomicLong tablesNamed) {
@@ -34,12 +35,24 @@ record Offender(Tenant tenant, List<URI> nodes, AtomicLong tablesNamed) {
     }
 
     /** Through the ordinary client, for preparation. Its files stay as they are. */
-    Table prepareTable(String name) {
+    Table prepareTable(String name, int columns) {
+        Schema schema = EventFile.schema(columns);
         return tenant.createTable(
                 TableIdentifier.of(NAMESPACE, name),
-                SCHEMA,
-                EventFile.spec(SCHEMA),
+                schema,
+                EventFile.spec(schema),
                 Map.of("compaction.enabled", "false"));
+    }
+
+    void prepareEvents(String table, byte[] firstEvents) {
+        tenant.events(TableIdentifier.of(NAMESPACE, table))
+                .with("create", "true")
+                .post(firstEvents, UUIDUtil.generateUuidV7());
+    }
+
+    /** Always to the first node, so that all posts meet at its encoders. */
+    Reply post(Driver driver, String table, byte[] events) {
+        return send(driver, nodes.getFirst(), "POST", "/" + table + "/events", events);
     }
 
     String newName() {
@@ -56,7 +69,10 @@ record Offender(Tenant tenant, List<URI> nodes, AtomicLong tablesNamed) {
 
     /** @param path what follows the path of its namespace's tables */
     Reply send(Driver driver, String method, String path, byte[] body) {
-        URI node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        return send(driver, nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())), method, path, body);
+    }
+
+    private Reply send(Driver driver, URI node, String method, String path, byte[] body) {
         RawRequest request = new RawRequest(method, tablesPath() + path).to(node, tenant.token());
         return Futures.await(driver.send(node, () -> request.body(body)));
     }

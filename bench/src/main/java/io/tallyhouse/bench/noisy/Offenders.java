@@ -2,14 +2,18 @@ package io.tallyhouse.bench.noisy;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.TableId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -25,6 +29,13 @@ public final class Offenders {
     private static final int HUGE_COMMITS_PER_MINUTE = 80;
     private static final int HUGE_COMMIT_FILES = 5_000;
     private static final int HUGE_CALLERS = 4;
+    private static final int WIDE_COMMITS_PER_SECOND = 20;
+    private static final int LOADED_COMMITS_PER_SECOND = 5;
+    private static final int LOADS_PER_SECOND = 10;
+    private static final int WIDE_COMMIT_FILES = 30;
+    private static final int WIDE_COLUMNS = 100;
+    private static final int BACKFILLERS = 4;
+    private static final int BACKFILL_BYTES = 4_000_000;
 
     private final double scale;
     private final SSLContext trust;
@@ -34,10 +45,12 @@ public final class Offenders {
     private final Table stormed;
     private final Loiterers loiterers;
 
-    /** One for each time that the offence starts, since it uses up its files. */
-    private final List<HugeTable> hugeTables;
+    /** One for each time that an offence starts, since it uses up its files. */
+    private final ListMultimap<Offence, BulkTable> bulkTables = ArrayListMultimap.create();
 
-    private final AtomicInteger hugeStarts = new AtomicInteger();
+    private final Multiset<Offence> starts = ConcurrentHashMultiset.create();
+    private final List<Backfiller> backfillers;
+    private final byte[] backfill;
     private final List<Offender> crowd;
 
     /** @param scale multiplies the numbers of callers, connections, tenants and files, and the flood's rate */
@@ -47,13 +60,15 @@ public final class Offenders {
         creator = Offender.create(target);
         flooder = Offender.create(target);
         stormer = Offender.create(target);
-        stormed = stormer.prepareTable("stormed");
+        stormed = stormer.prepareTable("stormed", Offender.COLUMNS);
         loiterers =
                 new Loiterers(Offender.create(target), stormed.storage().keys().endpoints());
-        hugeTables = stages.stream()
-                .filter(stage -> stage.contains(Offence.HUGE))
-                .map(_ -> new HugeTable(
-                        target, Math.ceilDiv(HUGE_COMMITS_PER_MINUTE * seconds, 60), scaled(HUGE_COMMIT_FILES)))
+        List<Offence> planned = stages.stream().flatMap(List::stream).toList();
+        planned.forEach(
+                offence -> prepare(target, offence, seconds).ifPresent(table -> bulkTables.put(offence, table)));
+        backfill = Backfiller.events(scaled(BACKFILL_BYTES));
+        backfillers = Stream.generate(() -> Backfiller.of(Offender.create(target)))
+                .limit(planned.contains(Offence.BACKFILLS) ? BACKFILLERS : 0)
                 .toList();
         crowd = Parallel.map(
                 "Creating small offenders",
@@ -65,7 +80,7 @@ public final class Offenders {
 
     /** The shards of the tables that are attacked. The other offences spread over many. */
     public Set<Integer> shards() {
-        return Stream.concat(Stream.of(stormed), hugeTables.stream().map(HugeTable::table))
+        return Stream.concat(Stream.of(stormed), bulkTables.values().stream().map(BulkTable::table))
                 .map(table -> TableId.fromUuid(table.uuid()).orElseThrow().shard())
                 .collect(Collectors.toSet());
     }
@@ -80,14 +95,48 @@ public final class Offenders {
                     noise.repeat(offence, LOITERERS, () -> loiterers.hold(scaled(CONNECTIONS / LOITERERS), noise));
                 case RETRY_STORM -> storm(noise);
                 case HUGE -> {
-                    HugeTable huge = hugeTables.get(hugeStarts.getAndIncrement());
+                    BulkTable huge = nextTable(offence);
                     noise.repeat(offence, HUGE_CALLERS, () -> huge.commit(noise));
                     noise.repeat(offence, HUGE_CALLERS, () -> huge.listAll(noise));
                 }
                 case CROWD -> crowd.forEach(member -> noise.repeat(offence, 1, () -> churn(noise, member)));
+                case BACKFILLS -> backfillers.forEach(backfiller -> backfiller.start(noise, backfill));
+                case WIDE_COMMITS -> commitWide(noise, offence, WIDE_COMMITS_PER_SECOND);
+                case WIDE_LOADS -> {
+                    BulkTable wide = commitWide(noise, offence, LOADED_COMMITS_PER_SECOND);
+                    noise.repeatAt(LOADS_PER_SECOND, offence, CALLERS, dueNanos -> wide.loadTimed(noise, dueNanos));
+                }
             }
         }
         return noise;
+    }
+
+    private Optional<BulkTable> prepare(Target target, Offence offence, int seconds) {
+        return switch (offence) {
+            case HUGE ->
+                Optional.of(new BulkTable(
+                        target,
+                        offence,
+                        Math.ceilDiv(HUGE_COMMITS_PER_MINUTE * seconds, 60),
+                        scaled(HUGE_COMMIT_FILES),
+                        Offender.COLUMNS));
+            case WIDE_COMMITS, WIDE_LOADS -> {
+                int perSecond = offence == Offence.WIDE_COMMITS ? WIDE_COMMITS_PER_SECOND : LOADED_COMMITS_PER_SECOND;
+                yield Optional.of(
+                        new BulkTable(target, offence, perSecond * seconds, scaled(WIDE_COMMIT_FILES), WIDE_COLUMNS));
+            }
+            default -> Optional.empty();
+        };
+    }
+
+    private BulkTable nextTable(Offence offence) {
+        return bulkTables.get(offence).get(starts.add(offence, 1));
+    }
+
+    private BulkTable commitWide(Noise noise, Offence offence, int perSecond) {
+        BulkTable wide = nextTable(offence);
+        noise.repeatAt(perSecond, offence, CALLERS, dueNanos -> wide.commitTimed(noise, dueNanos));
+        return wide;
     }
 
     private void createTables(Noise noise, Offence offence, Offender offender, double perSecond) {
@@ -95,7 +144,7 @@ public final class Offenders {
                 perSecond,
                 offence,
                 scaled(CALLERS),
-                () -> noise.count(offence.label(), offender.createTable(noise.driver(offence), offender.newName())));
+                _ -> noise.count(offence.label(), offender.createTable(noise.driver(offence), offender.newName())));
     }
 
     private void storm(Noise noise) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
-    private static final Mix MIX = new Mix(2000, 100, 0, 0, 1, 5);
+    private static final Mix MIX = new Mix(2000, 100, 0, 0, 1, 0, 5);
     private static final Schedule WHOLE = Scheduler.schedule(MIX, Part.WHOLE);
     private static final List<Plan.Entry> WRITES = live(WHOLE.writes());
 
@@ -36,6 +36,17 @@ class SchedulerTest {
         assertThat(WHOLE.queries().size()).isCloseTo(2000, withinPercentage(8));
         assertThat(WHOLE.swaps().size()).isCloseTo(600, withinPercentage(15));
         assertThat(WRITES).isSortedAccordingTo(Comparator.comparingLong(Plan.Entry::dueNanos));
+    }
+
+    @Test
+    void aLoneBurstAddsOneAppendToEachOfThatManyTablesWithinFourSeconds() {
+        Schedule burst = Scheduler.schedule(new Mix(1, 20, 0, 0, 1, 1000, 5), Part.WHOLE);
+
+        assertThat(live(burst.appends()).stream()
+                        .filter(append -> append.dueNanos() >= 10 * SECOND && append.dueNanos() < 14 * SECOND)
+                        .map(Plan.Entry::table)
+                        .distinct())
+                .hasSizeBetween(1000, 1005);
     }
 
     @Test

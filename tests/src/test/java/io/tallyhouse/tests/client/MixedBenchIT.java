@@ -41,4 +41,31 @@ class MixedBenchIT {
         assertThat(report.at("/usage/cpu-micros").asLong()).isPositive();
         assertThat(Json.read(Files.readAllBytes(merged)).path("kinds")).isEqualTo(report.path("kinds"));
     }
+
+    @Test
+    void judgesEachKindBesideHeavyNeighbours(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+
+        Run.of(
+                        "bench noisy --rate 20 --seconds 2 --warm-up 0 --history-every 50 --scale 0.01",
+                        "--only",
+                        "backfills,wide-loads",
+                        "--dir",
+                        CLUSTER.directory(),
+                        "--json",
+                        file)
+                .lines();
+
+        JsonNode windows = Json.read(Files.readAllBytes(file)).path("windows");
+        assertThat(windows.findValuesAsText("noise")).containsExactly("quiet", "backfills", "wide-loads", "quiet");
+        assertThat(windows).allSatisfy(window -> {
+            assertThat(window.at("/kinds/post-of-one-event/count").asInt()).isEqualTo(20);
+            assertThat(window.at("/kinds/commit-of-1-file/count").asInt()).isPositive();
+        });
+        assertThat(windows.at("/1/offenders/answers/backfill: HTTP 200").asInt())
+                .isPositive();
+        assertThat(windows.at("/2/offenders/answers/wide commit: HTTP 200").asInt())
+                .isPositive();
+        assertThat(windows.at("/2/offenders/times/load/count").asInt()).isPositive();
+    }
 }

@@ -20,24 +20,28 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * A table that takes huge commits. Its files are uploaded beforehand, so that it can offer them far faster than a
+ * A table that takes commits of many files. Its files are uploaded beforehand, so that it can offer them far faster than a
  * writer could; when all have landed it sends the first again, which is read in full before it is refused.
  */
-final class HugeTable {
-    private static final String NAME = "huge";
+final class BulkTable {
+    private static final String NAME = "bulk";
     private static final int TAIL_BYTES = 2 << 10;
     private static final Pattern NEXT_TOKEN = Pattern.compile("\"next-page-token\":\"([^\"]+)\"");
 
+    private final Offence offence;
+    private final int columns;
     private final Offender owner;
     private final Table table;
     private final byte[] first;
     private final Queue<byte[]> unsent;
 
-    HugeTable(Target target, int commits, int filesPerCommit) {
+    BulkTable(Target target, Offence offence, int commits, int filesPerCommit, int columns) {
+        this.offence = offence;
+        this.columns = columns;
         owner = Offender.create(target);
-        table = owner.prepareTable(NAME);
+        table = owner.prepareTable(NAME, columns);
         List<String> files = Parallel.map(
-                "Uploading the files of huge commits",
+                "Uploading the files of " + offence.label(),
                 commits * filesPerCommit,
                 Parallel.callers(),
                 target.progress(),
@@ -60,14 +64,27 @@ final class HugeTable {
         byte[] next = unsent.poll();
         Reply reply = noise.count(
                 next == null ? "huge commit again" : "huge commit",
-                owner.send(noise.driver(Offence.HUGE), "POST", "/" + NAME + "/commits", next == null ? first : next));
+                owner.send(noise.driver(offence), "POST", "/" + NAME + "/commits", next == null ? first : next));
         if (next != null && reply.status() == 429) {
             unsent.add(next);
         }
     }
 
+    /** Sends nothing once its files are used up. */
+    void commitTimed(Noise noise, long dueNanos) {
+        byte[] next = unsent.poll();
+        if (next != null) {
+            noise.time(
+                    "wide commit", dueNanos, owner.send(noise.driver(offence), "POST", "/" + NAME + "/commits", next));
+        }
+    }
+
+    void loadTimed(Noise noise, long dueNanos) {
+        noise.time("load", dueNanos, owner.send(noise.driver(offence), "GET", "/" + NAME, new byte[0]));
+    }
+
     void listAll(Noise noise) {
-        Driver driver = noise.driver(Offence.HUGE);
+        Driver driver = noise.driver(offence);
         String token = "";
         do {
             String path = "/" + NAME + "/files?pageSize=1000" + (token.isEmpty() ? "" : "&pageToken=" + token);
@@ -84,7 +101,7 @@ final class HugeTable {
     }
 
     private String upload(int serial) {
-        EventFile file = new EventFile(serial, Plan.startOfDayMicros(0), Offender.COLUMNS, 1);
+        EventFile file = new EventFile(serial, Plan.startOfDayMicros(0), columns, 1);
         byte[] content = file.parquet();
         table.storage().put(file.location(table.location()), content);
         StringBuilder json = new StringBuilder();
