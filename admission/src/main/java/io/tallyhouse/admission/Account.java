@@ -1,5 +1,6 @@
 package io.tallyhouse.admission;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.admission.proto.TenantReport;
@@ -15,11 +16,14 @@ import java.util.function.IntPredicate;
  * report too, so it does not matter how a tenant spreads its requests.
  */
 final class Account {
-    private static final long TOLERATED_BACKLOG_SECONDS = 300;
+    static final long TOLERATED_BACKLOG_SECONDS = 300;
     private static final long SECONDS_PER_HALVING = 60;
 
     /** A backlog may be the workers' fault, so it never stops a tenant. */
     private static final int MAX_HALVINGS = 6;
+
+    /** Other nodes are told at once of one part in this many of a limit, or of a second of a rate. */
+    private static final long URGENT_PARTS = 50;
 
     private static final double REJECTIONS_PER_SECOND = 50;
     private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
@@ -29,6 +33,8 @@ final class Account {
      * @param isHeldBack whether a tenant has long been waiting in one of this node's queues
      */
     record Defaults(Map<Limit, Long> values, Set<Limit> configured, IntPredicate isHeldBack) {}
+
+    private record Connections(int count, long untilNanos) {}
 
     private static final class Meter {
         final Bucket bucket;
@@ -45,12 +51,13 @@ final class Account {
     private final ActiveTenants active;
     private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
     private final Bucket rejections;
+    private final Map<String, Connections> connectionsElsewhere = new HashMap<>();
     private Map<Limit, Long> overrides = Map.of();
     private long refused;
     private long unreportedRefusals;
     private boolean hasNews;
     private int connectionsHere;
-    private int connectionsElsewhere;
+    private int connectionsReported;
     private int slowdown = 1;
 
     Account(int tenant, Defaults defaults, ActiveTenants active, long nowNanos) {
@@ -126,8 +133,8 @@ final class Account {
         hasNews = true;
     }
 
-    synchronized void connect() {
-        if (connectionsHere + connectionsElsewhere >= allowed(Limit.CONNECTIONS)) {
+    synchronized void connect(long nowNanos) {
+        if (connections(nowNanos) >= allowed(Limit.CONNECTIONS)) {
             throw OverLimit.refusal("this tenant is at its limit 'connections' of " + allowed(Limit.CONNECTIONS), 0);
         }
         connectionsHere++;
@@ -135,10 +142,13 @@ final class Account {
 
     synchronized void disconnect() {
         connectionsHere--;
+        hasNews = true;
     }
 
-    synchronized Optional<TenantReport> takeReport(long backlogSeconds) {
-        if (!hasNews && connectionsHere == 0 && backlogSeconds == 0) {
+    /** @param inTurn whether to report even what matters to no limit */
+    synchronized Optional<TenantReport> takeReport(long backlogSeconds, boolean inTurn) {
+        boolean anything = hasNews || connectionsHere > 0;
+        if (backlogSeconds == 0 && !(anything && (inTurn || isUrgent()))) {
             return Optional.empty();
         }
         TenantReport.Builder report = TenantReport.newBuilder()
@@ -151,11 +161,13 @@ final class Account {
             meter.unreported = 0;
         }
         unreportedRefusals = 0;
+        connectionsReported = connectionsHere;
         hasNews = false;
         return Optional.of(report.build());
     }
 
-    synchronized void hear(TenantReport report, long nowNanos) {
+    synchronized void hear(String node, TenantReport report, long nowNanos, long lifeNanos) {
+        connectionsElsewhere.put(node, new Connections(report.getConnections(), nowNanos + lifeNanos));
         refused += report.getRefused();
         for (int index = 0; index < Math.min(report.getSpentCount(), Limit.RATES.size()); index++) {
             if (report.getSpent(index) > 0) {
@@ -164,17 +176,29 @@ final class Account {
         }
     }
 
-    synchronized void stand(int connectionsOnOtherNodes, long backlogSeconds) {
-        connectionsElsewhere = connectionsOnOtherNodes;
+    synchronized void slowFor(long backlogSeconds) {
         long halvings = Math.ceilDiv(backlogSeconds - TOLERATED_BACKLOG_SECONDS, SECONDS_PER_HALVING);
         slowdown = 1 << Math.clamp(halvings, 0, MAX_HALVINGS);
     }
 
-    synchronized Usage usage() {
+    synchronized Usage usage(long nowNanos) {
         Map<Limit, Long> amounts = new EnumMap<>(Limit.class);
         Limit.RATES.forEach(limit -> amounts.put(limit, meter(limit).used));
-        amounts.put(Limit.CONNECTIONS, (long) connectionsHere + connectionsElsewhere);
+        amounts.put(Limit.CONNECTIONS, connections(nowNanos));
         return new Usage(amounts, refused, slowdown);
+    }
+
+    private boolean isUrgent() {
+        boolean urgent = Math.max(connectionsHere, connectionsReported) * URGENT_PARTS >= allowed(Limit.CONNECTIONS);
+        for (Limit limit : Limit.RATES) {
+            urgent |= meter(limit).unreported * slowdownOf(limit) * URGENT_PARTS >= allowed(limit);
+        }
+        return urgent;
+    }
+
+    private long connections(long nowNanos) {
+        connectionsElsewhere.values().removeIf(heard -> nowNanos - heard.untilNanos() > 0);
+        return connectionsHere + connectionsElsewhere.values().stream().mapToLong(Connections::count).sum();
     }
 
     private Meter meter(Limit limit) {

@@ -16,10 +16,13 @@ import java.util.function.LongSupplier;
 
 /** Every tenant's account on this node, and what keeps them in step with the other nodes'. */
 public final class Accounts {
-    /** A dead node's connections stop counting after this long. */
+    static final Duration REPORT_PERIOD = Duration.ofMillis(250);
+    /** Of the tenants that are near no limit. The others' use of a node bounds their number. */
+    static final int ROUTINE_TENANTS_PER_REPORT = 256;
+    /** A dead node's news stops counting this long after the next was due. */
     private static final long REPORT_LIFE_NANOS = 2_000_000_000L;
 
-    private record Heard(UsageReport report, long atNanos) {}
+    private record Heard(Map<Integer, Long> backlogSeconds, long atNanos) {}
 
     private final Map<Integer, Account> byTenant = new ConcurrentHashMap<>();
     private final Map<String, Heard> byNode = new ConcurrentHashMap<>();
@@ -27,6 +30,7 @@ public final class Accounts {
     private final ActiveTenants active;
     private final LongSupplier nanoTime;
     private long limitsVersion;
+    private int round;
 
     Accounts(Settings settings, IntPredicate isHeldBack, LongSupplier nanoTime) {
         Set<Limit> all = EnumSet.allOf(Limit.class);
@@ -45,7 +49,7 @@ public final class Accounts {
     }
 
     public Usage usage(int tenant) {
-        return of(tenant).usage();
+        return of(tenant).usage(nowNanos());
     }
 
     /** Whether this node has heard of the tenant. Asking for any other's usage would open an account for it. */
@@ -87,31 +91,37 @@ public final class Accounts {
                 : byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, defaults, active, nanoTime.getAsLong()));
     }
 
-    void hear(String node, UsageReport report) {
-        long nowNanos = nanoTime.getAsLong();
-        byNode.put(node, new Heard(report, nowNanos));
-        report.getTenantsList().forEach(tenant -> of(tenant.getTenant()).hear(tenant, nowNanos));
+    long nowNanos() {
+        return nanoTime.getAsLong();
     }
 
-    /** Brings each account up to date with what was heard, and returns this node's news. */
-    UsageReport settle(Map<Integer, Duration> backlogsHere) {
-        byNode.values().removeIf(heard -> nanoTime.getAsLong() - heard.atNanos() > REPORT_LIFE_NANOS);
-        Map<Integer, Integer> connections = new HashMap<>();
+    void hear(String node, UsageReport report) {
+        long nowNanos = nowNanos();
+        long lifeNanos = REPORT_LIFE_NANOS + report.getRounds() * REPORT_PERIOD.toNanos();
         Map<Integer, Long> backlogSeconds = new HashMap<>();
-        for (Heard heard : byNode.values()) {
-            for (TenantReport tenant : heard.report().getTenantsList()) {
-                connections.merge(tenant.getTenant(), tenant.getConnections(), Integer::sum);
-                backlogSeconds.merge(tenant.getTenant(), tenant.getBacklogSeconds(), Math::max);
+        for (TenantReport tenant : report.getTenantsList()) {
+            of(tenant.getTenant()).hear(node, tenant, nowNanos, lifeNanos);
+            if (tenant.getBacklogSeconds() > 0) {
+                backlogSeconds.put(tenant.getTenant(), tenant.getBacklogSeconds());
             }
         }
+        byNode.put(node, new Heard(backlogSeconds, nowNanos));
+    }
+
+    /** Brings each account up to date with the backlogs, and returns this node's news. One thread at a time calls it. */
+    UsageReport settle(Map<Integer, Duration> backlogsHere) {
+        byNode.values().removeIf(heard -> nowNanos() - heard.atNanos() > REPORT_LIFE_NANOS);
+        Map<Integer, Long> backlogSeconds = new HashMap<>();
+        byNode.values().forEach(heard -> heard.backlogSeconds().forEach((tenant, seconds) -> backlogSeconds.merge(tenant, seconds, Math::max)));
         backlogsHere.keySet().forEach(this::of);
-        UsageReport.Builder news = UsageReport.newBuilder();
+        int rounds = Math.max(1, Math.ceilDiv(byTenant.size(), ROUTINE_TENANTS_PER_REPORT));
+        round = (round + 1) % rounds;
+        UsageReport.Builder news = UsageReport.newBuilder().setRounds(rounds);
         byTenant.forEach((tenant, account) -> {
             long hereSeconds = backlogsHere.getOrDefault(tenant, Duration.ZERO).toSeconds();
-            account.stand(
-                    connections.getOrDefault(tenant, 0),
-                    Math.max(hereSeconds, backlogSeconds.getOrDefault(tenant, 0L)));
-            account.takeReport(hereSeconds).ifPresent(news::addTenants);
+            account.slowFor(Math.max(hereSeconds, backlogSeconds.getOrDefault(tenant, 0L)));
+            account.takeReport(hereSeconds > Account.TOLERATED_BACKLOG_SECONDS ? hereSeconds : 0, Math.floorMod(tenant, rounds) == round)
+                    .ifPresent(news::addTenants);
         });
         return news.build();
     }

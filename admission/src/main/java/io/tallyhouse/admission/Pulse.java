@@ -1,5 +1,6 @@
 package io.tallyhouse.admission;
 
+import java.util.concurrent.Semaphore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.admission.proto.UsageReport;
@@ -24,13 +25,14 @@ public final class Pulse implements AutoCloseable {
     /** Linux counts idle time in steps of 10 ms. */
     private static final long CORES_MS = 100;
 
-    private static final long REPORT_MS = 250;
+    private static final int MAX_UNREAD_REPORTS = 256;
     private static final long LIMITS_MS = 1000;
 
     /** One for each job, so that none waits for another. */
     private static final int THREADS = 5;
 
     private final Admission admission;
+    private final Semaphore unread = new Semaphore(MAX_UNREAD_REPORTS);
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
             THREADS,
             Thread.ofPlatform().name("admission-", 1).daemon().factory(),
@@ -54,8 +56,12 @@ public final class Pulse implements AutoCloseable {
                 .filter(node -> !node.equals(transport.self()))
                 .toList();
         admission.refusals().share(transport, peers);
-        transport.onMessage(Service.USAGE, (node, report) -> timer.execute(() -> hear(node, report)));
-        repeat(REPORT_MS, () -> {
+        transport.onMessage(Service.USAGE, (node, report) -> {
+            if (unread.tryAcquire()) {
+                timer.execute(() -> hear(node, report));
+            }
+        });
+        repeat(Accounts.REPORT_PERIOD.toMillis(), () -> {
             ByteString report = admission.accounts().settle(backlogs.get()).toByteString();
             peers.get().forEach(node -> transport.send(node, Service.USAGE, report));
         });
@@ -76,6 +82,8 @@ public final class Pulse implements AutoCloseable {
             admission.accounts().hear(node, UsageReport.parseFrom(report));
         } catch (InvalidProtocolBufferException malformed) {
             LOG.warn("node {} sent a malformed usage report", node, malformed);
+        } finally {
+            unread.release();
         }
     }
 

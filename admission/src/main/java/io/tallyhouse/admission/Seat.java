@@ -13,9 +13,12 @@ public final class Seat {
 
     /** Call for each request. After a refusal, close the connection. */
     public void take(int tenant) {
-        Account account = accounts == null ? null : accounts.of(tenant);
-        if (account != null && account != holder) {
-            account.connect();
+        if (accounts == null) {
+            return;
+        }
+        Account account = accounts.of(tenant);
+        if (account != holder) {
+            account.connect(accounts.nowNanos());
             leave();
             holder = account;
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.admission;
 
+import io.tallyhouse.admission.proto.UsageReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -78,6 +79,31 @@ class LimitsTest {
         }
 
         assertThat(lastMinute).isBetween(59_000, 61_000);
+    }
+
+    @Test
+    void aReportStaysSmallWithManyTenantsButNeverLeavesOutOneThatIsNearALimit() {
+        int tenants = 4000;
+        peer.set(TENANT, Limit.READS, 10);
+        for (int tenant = 1; tenant <= tenants; tenant++) {
+            peer.admission().newSeat().take(tenant);
+            peer.run(tenant, Work.COMMIT, 0, 3);
+        }
+
+        for (int round = 1; round <= 40; round++) {
+            peer.run(TENANT, Work.READ, 0, 1);
+            UsageReport report = peer.admission().accounts().settle(Map.of());
+            node.admission().accounts().hear("peer", report);
+            node.advanceMs(250);
+            assertThat(report.getTenantsCount()).isLessThanOrEqualTo(Accounts.ROUTINE_TENANTS_PER_REPORT + 1);
+            assertThat(node.admission().accounts().usage(TENANT).used()).containsEntry(Limit.READS, (long) round);
+        }
+
+        for (int tenant = 1; tenant <= tenants; tenant++) {
+            assertThat(node.admission().accounts().usage(tenant).used())
+                    .containsEntry(Limit.COMMITS, 3L)
+                    .containsEntry(Limit.CONNECTIONS, 1L);
+        }
     }
 
     @Test
