@@ -1,11 +1,11 @@
 package io.tallyhouse.admission;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.admission.proto.TenantReport;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -198,7 +198,10 @@ final class Account {
 
     private long connections(long nowNanos) {
         connectionsElsewhere.values().removeIf(heard -> nowNanos - heard.untilNanos() > 0);
-        return connectionsHere + connectionsElsewhere.values().stream().mapToLong(Connections::count).sum();
+        return connectionsHere
+                + connectionsElsewhere.values().stream()
+                        .mapToLong(Connections::count)
+                        .sum();
     }
 
     private Meter meter(Limit limit) {

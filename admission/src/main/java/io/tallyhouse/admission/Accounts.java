@@ -112,7 +112,9 @@ public final class Accounts {
     UsageReport settle(Map<Integer, Duration> backlogsHere) {
         byNode.values().removeIf(heard -> nowNanos() - heard.atNanos() > REPORT_LIFE_NANOS);
         Map<Integer, Long> backlogSeconds = new HashMap<>();
-        byNode.values().forEach(heard -> heard.backlogSeconds().forEach((tenant, seconds) -> backlogSeconds.merge(tenant, seconds, Math::max)));
+        byNode.values()
+                .forEach(heard -> heard.backlogSeconds()
+                        .forEach((tenant, seconds) -> backlogSeconds.merge(tenant, seconds, Math::max)));
         backlogsHere.keySet().forEach(this::of);
         int rounds = Math.max(1, Math.ceilDiv(byTenant.size(), ROUTINE_TENANTS_PER_REPORT));
         round = (round + 1) % rounds;
@@ -120,7 +122,9 @@ public final class Accounts {
         byTenant.forEach((tenant, account) -> {
             long hereSeconds = backlogsHere.getOrDefault(tenant, Duration.ZERO).toSeconds();
             account.slowFor(Math.max(hereSeconds, backlogSeconds.getOrDefault(tenant, 0L)));
-            account.takeReport(hereSeconds > Account.TOLERATED_BACKLOG_SECONDS ? hereSeconds : 0, Math.floorMod(tenant, rounds) == round)
+            account.takeReport(
+                            hereSeconds > Account.TOLERATED_BACKLOG_SECONDS ? hereSeconds : 0,
+                            Math.floorMod(tenant, rounds) == round)
                     .ifPresent(news::addTenants);
         });
         return news.build();

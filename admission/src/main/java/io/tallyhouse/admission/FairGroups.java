@@ -24,7 +24,7 @@ record FairGroups(Groups groups, Queues queues) implements Groups {
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
         int caller = TENANT.orElse(MAINTENANCE);
         FairQueue queue = queues.ofShard(group);
-        long weight = (caller == MAINTENANCE ? MAINTENANCE_WEIGHT : 1) + command.size() / BYTES_PER_WEIGHT;
+        int weight = (caller == MAINTENANCE ? MAINTENANCE_WEIGHT : 1) + command.size() / BYTES_PER_WEIGHT;
         Turn turn = new Turn(caller, weight, true);
         try {
             queue.enter(turn, true);

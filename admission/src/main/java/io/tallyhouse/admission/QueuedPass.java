@@ -38,8 +38,7 @@ final class QueuedPass implements Pass {
             cores.enter(atCores, true);
         }
         if (cores == null || atCores.granted.state() == CompletableFuture.State.SUCCESS) {
-            enterQueue(true);
-            this.turn = inQueue.granted;
+            this.turn = enterQueue(true);
         } else {
             // A refusal here would start the next waiter, whose refusal would start the next, all on one stack.
             this.turn = atCores.granted.thenCompose(_ -> enterQueue(false));

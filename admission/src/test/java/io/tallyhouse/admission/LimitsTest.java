@@ -1,10 +1,10 @@
 package io.tallyhouse.admission;
 
-import io.tallyhouse.admission.proto.UsageReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tallyhouse.admission.proto.UsageReport;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.Map;
