@@ -29,8 +29,8 @@ class PlantedBugsTest {
                 "a read was stale"),
         COLLECTS_PINNED_FILES(
                 "catalog/table/state/Garbage",
-                "return holder.isPresent();",
-                "return false;",
+                "return holder;",
+                "return OptionalLong.empty();",
                 "a pinned snapshot lost|snapshot \\d+ (held|lacks)"),
         VOTES_FROM_AN_OLD_DISK(
                 "replication/log/SharedLog",
