@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Extent;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Location;
 import io.tallyhouse.store.format.Payload;
@@ -35,7 +36,9 @@ final class Batch {
     private final long nowMs;
     private final DiskState.Builder state;
     private final Map<String, Row> rows = new HashMap<>();
+    private final Map<String, Row> rowsBefore = new HashMap<>();
     private final List<Database.Edit> edits = new ArrayList<>();
+    private final List<Extent> extents = new ArrayList<>();
     private final Map<Long, Long> liveBytesByPack = new HashMap<>();
     private final List<Long> claimedUploads = new ArrayList<>();
     private Tenures tenures;
@@ -64,9 +67,13 @@ final class Batch {
         return rows.size();
     }
 
+    long packedBytes() {
+        return extents.stream().mapToLong(extent -> extent.getBlocks().size()).sum();
+    }
+
     Row row(String key) {
         Row row = rows.get(key);
-        return row != null ? row : index.row(key);
+        return row != null ? row : rowsBefore.computeIfAbsent(key, index::row);
     }
 
     /**
@@ -141,13 +148,12 @@ final class Batch {
         return state.setLastSequence(ballots.next()).getLastSequence();
     }
 
-    /** Bytes are synced before the rows that name them. */
     DiskState commit() throws IOException {
-        packs.sync();
+        packs.write();
         liveBytesByPack.forEach(
                 (pack, bytes) -> edit(Section.PACK_USE.key(pack), bytes > 0, () -> Longs.toByteArray(bytes)));
         state.setStamp(ballots.next()).setBallotCeiling(state.getStamp() + CEILING_MARGIN);
-        index.commit(edits, rows, state.build(), tenures);
+        index.commit(edits, extents, rows, state.build(), tenures);
         packs.committed(liveBytesByPack);
         return index.state();
     }
@@ -159,7 +165,15 @@ final class Batch {
 
     private boolean store(Payload payload, Row.Builder row) {
         if (payload.hasBlocks()) {
-            row.setLocation(packs.append(payload.getBlocks()));
+            Location location = packs.append(payload.getBlocks());
+            if (location.getPack() != 0) {
+                extents.add(Extent.newBuilder()
+                        .setPack(location.getPack())
+                        .setOffset(location.getOffset())
+                        .setBlocks(payload.getBlocks())
+                        .build());
+            }
+            row.setLocation(location);
             return true;
         }
         OptionalLong file = payload.hasUpload() ? files.claim(payload.getUpload()) : OptionalLong.empty();

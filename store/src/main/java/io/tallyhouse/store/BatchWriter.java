@@ -10,11 +10,13 @@ import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.store.format.DiskState;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ final class BatchWriter implements Closeable {
     private final Supplier<Batch> batches;
     private final DiskMark mark;
     private final DiskSpace space;
+    private final long spacingNanos;
     private final ByteBudget budget = new ByteBudget();
     private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
     private final Thread thread;
@@ -41,7 +44,8 @@ final class BatchWriter implements Closeable {
     private boolean closed;
     private volatile boolean failing;
 
-    BatchWriter(Supplier<Batch> batches, DiskMark mark, DiskSpace space) {
+    BatchWriter(Supplier<Batch> batches, DiskMark mark, DiskSpace space, Duration spacing) {
+        this.spacingNanos = spacing.toNanos();
         this.batches = batches;
         this.mark = mark;
         this.space = space;
@@ -87,10 +91,15 @@ final class BatchWriter implements Closeable {
         for (boolean stop = false; !stop; ) {
             List<Step> taken = new ArrayList<>();
             taken.add(Uninterruptibles.takeUninterruptibly(steps));
+            long startNanos = System.nanoTime();
             steps.drainTo(taken, MAX_STEPS);
             stop = taken.remove(STOP);
             if (!taken.isEmpty()) {
                 write(taken);
+            }
+            // A sync costs the CPU of many uploads. A lone caller has nobody to share one with, and is not held up.
+            if (taken.size() > 1 && taken.size() <= MAX_STEPS) {
+                LockSupport.parkNanos(startNanos + spacingNanos - System.nanoTime());
             }
         }
     }
@@ -109,9 +118,9 @@ final class BatchWriter implements Closeable {
             }
             failing = true;
             RequestException failure = Failure.UNKNOWN.because("the store cannot write to its disk");
+            space.refresh();
             taken.forEach(step -> step.done().completeExceptionally(failure));
         }
-        space.refresh();
     }
 
     private void schedule(Scheduling wanted) {
@@ -127,6 +136,7 @@ final class BatchWriter implements Closeable {
             taken.forEach(step -> step.action().accept(batch));
             schedule(batch.changedRows() > PROMPT_ROWS ? Scheduling.PATIENT : Scheduling.PROMPT);
             DiskState state = batch.commit();
+            space.wrote(batch.packedBytes());
             if (!state.getRecovering()) {
                 mark.moveTo(state.getStamp());
             }

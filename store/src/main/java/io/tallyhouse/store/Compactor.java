@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.store.format.Location;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Row;
@@ -48,6 +49,19 @@ final class Compactor {
         }
     }
 
+    /** A quiet node's redo log would otherwise keep deleted bytes for ever. */
+    void eraseLogIfDue() throws IOException {
+        long nowMs = clock.millis();
+        if (Math.abs(nowMs - disk.index().state().getLogErasedAtMs()) >= eraseWithin.toMillis()) {
+            disk.writer().commit(_ -> disk.log().startErasing());
+            while (disk.log().isErasing()) {
+                disk.log().checkpoint();
+                Futures.await(disk.writer().flush());
+            }
+            disk.writer().commit(batch -> batch.state().setLogErasedAtMs(nowMs));
+        }
+    }
+
     private boolean isWorthMoving(Packs.Use use) {
         return use.garbageBytes() >= use.liveBytes() && (disk.space().isFull() || !draining.isDraining(use));
     }
@@ -64,17 +78,24 @@ final class Compactor {
             if (page.isEmpty()) {
                 break;
             }
-            List<Move> moves = new ArrayList<>();
-            for (Map.Entry<Long, String> packed : page) {
-                Row row = disk.index().row(packed.getValue());
-                if (row.getLocation().getPack() == pack) {
-                    moves.add(new Move(packed.getValue(), row, copies.readStored(row, 0, Blocks.CHUNK_BLOCKS)));
-                }
-            }
+            List<Move> moves = read(pack, page);
             disk.writer().commit(batch -> moves.forEach(move -> apply(move, batch)));
             offset = page.getLast().getKey() + 1;
         }
         disk.packs().deleteIfUnused(pack);
+    }
+
+    private List<Move> read(long pack, List<Map.Entry<Long, String>> page) {
+        List<Move> moves = new ArrayList<>();
+        try (OpenFiles files = new OpenFiles()) {
+            for (Map.Entry<Long, String> packed : page) {
+                Row row = disk.index().row(packed.getValue());
+                if (row.getLocation().getPack() == pack) {
+                    moves.add(new Move(packed.getValue(), row, copies.readStored(row, 0, Blocks.CHUNK_BLOCKS, files)));
+                }
+            }
+        }
+        return moves;
     }
 
     private static void apply(Move move, Batch batch) {

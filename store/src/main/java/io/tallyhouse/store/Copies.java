@@ -1,12 +1,11 @@
 package io.tallyhouse.store;
 
-import static java.nio.file.StandardOpenOption.READ;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.Location;
 import io.tallyhouse.store.format.Read;
 import io.tallyhouse.store.format.Row;
@@ -17,6 +16,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,12 +35,33 @@ final class Copies {
     }
 
     ByteString readVerified(Read read) {
+        try (OpenFiles files = new OpenFiles()) {
+            return readVerified(read, files);
+        }
+    }
+
+    /** Gives nothing for an object of which this node has no intact copy. */
+    List<ByteString> readAll(List<Read> reads) {
+        List<ByteString> found = new ArrayList<>();
+        try (OpenFiles files = new OpenFiles()) {
+            for (Read read : reads) {
+                try {
+                    found.add(readVerified(read, files));
+                } catch (RequestException noCopy) {
+                    found.add(ByteString.EMPTY);
+                }
+            }
+        }
+        return found;
+    }
+
+    private ByteString readVerified(Read read, OpenFiles files) {
         String key = read.getKey();
         Row row = disk.index().row(key);
         if (!Tally.isFor(row.getVote(), read.getWriteId()) || !row.hasLocation()) {
             throw Failure.NOT_FOUND.because("no copy of " + key);
         }
-        Optional<ByteString> blocks = readStored(row, read.getFirstBlock(), read.getBlockCount())
+        Optional<ByteString> blocks = readStored(row, read.getFirstBlock(), read.getBlockCount(), files)
                 .filter(stored -> Blocks.areIntact(key, read.getFirstBlock(), stored));
         if (blocks.isPresent()) {
             return blocks.get();
@@ -54,7 +76,7 @@ final class Copies {
     }
 
     /** Unverified. Empty if the disk has lost the blocks; an error that says nothing about them is thrown. */
-    Optional<ByteString> readStored(Row row, long firstBlock, long blockCount) {
+    Optional<ByteString> readStored(Row row, long firstBlock, long blockCount, OpenFiles files) {
         long start = firstBlock * Blocks.FRAMED_BLOCK_BYTES;
         long rest = Blocks.framedSize(row.getVote().getWrite().getSize()) - start;
         if (rest <= 0) {
@@ -62,7 +84,8 @@ final class Copies {
         }
         ByteBuffer blocks = ByteBuffer.allocate(
                 (int) Math.min(rest, Math.min(blockCount, Blocks.CHUNK_BLOCKS) * Blocks.FRAMED_BLOCK_BYTES));
-        try (FileChannel file = FileChannel.open(path(row.getLocation()), READ)) {
+        try {
+            FileChannel file = files.open(path(row.getLocation()));
             return fill(blocks, file, row.getLocation().getOffset() + start)
                     ? Optional.of(UnsafeByteOperations.unsafeWrap(blocks.array()))
                     : Optional.empty();

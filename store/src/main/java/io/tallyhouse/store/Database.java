@@ -1,14 +1,17 @@
 package io.tallyhouse.store;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.FlushWatch;
+import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiFunction;
@@ -44,9 +47,10 @@ final class Database implements Closeable {
 
     private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
     private final BloomFilter filter = new BloomFilter(10);
-    // Feeds and tombstones are queues, whose scans would otherwise wade through what was deleted from them.
+    // Scans would otherwise wade through what a large collection deleted. A steady load's files are about half deletes,
+    // and must not count: each would have most of the index rewritten.
     private final TablePropertiesCollectorFactory compactDeletions =
-            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(20_000, 10_000, 0.5);
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.8);
     private final Options options = new Options();
     private final WriteOptions synced = new WriteOptions().setSync(true);
     private final StampedLock closing = new StampedLock();
@@ -94,14 +98,14 @@ final class Database implements Closeable {
     }
 
     /** Up to {@code limit} entries from {@code from} and below {@code to}, as they were at one moment. */
-    <T> List<T> scan(byte[] from, byte[] to, int limit, BiFunction<byte[], byte[], T> decode) {
+    List<Edit> scan(byte[] from, byte[] to, int limit) {
         return access(() -> {
-            List<T> found = new ArrayList<>();
+            List<Edit> found = new ArrayList<>();
             try (Slice bound = new Slice(to);
                     ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
                     RocksIterator entries = rocks.newIterator(bounded)) {
                 for (entries.seek(from); entries.isValid(); entries.next()) {
-                    found.add(decode.apply(entries.key(), entries.value()));
+                    found.add(new Edit(entries.key(), entries.value()));
                     if (found.size() == limit) {
                         break;
                     }
@@ -112,13 +116,12 @@ final class Database implements Closeable {
         });
     }
 
-    /** Applies and syncs all of the edits or none. Of two for one key, the later wins. */
-    void write(List<Edit> edits) {
-        // RocksDB inserts a key fastest next to the one before. The sort is stable.
-        edits.sort((first, second) -> Arrays.compareUnsigned(first.key, second.key));
+    /** Applies and syncs all of the edits or none. RocksDB inserts them fastest in order. */
+    void write(Iterator<Edit> edits) {
         access(() -> {
             try (WriteBatch batch = new WriteBatch()) {
-                for (Edit edit : edits) {
+                while (edits.hasNext()) {
+                    Edit edit = edits.next();
                     if (edit.value == null) {
                         batch.delete(edit.key);
                     } else {
@@ -177,6 +180,29 @@ final class Database implements Closeable {
         Edit(byte[] key, byte @Nullable [] value) {
             this.key = key;
             this.value = value;
+        }
+
+        static Edit of(Redo.Edit record) {
+            return new Edit(
+                    record.getKey().toByteArray(),
+                    record.hasValue() ? record.getValue().toByteArray() : null);
+        }
+
+        byte[] key() {
+            return key;
+        }
+
+        byte @Nullable [] value() {
+            return value;
+        }
+
+        <T> T decode(BiFunction<byte[], byte[], T> decoder) {
+            return decoder.apply(key, Objects.requireNonNull(value));
+        }
+
+        Redo.Edit toRecord() {
+            Redo.Edit.Builder record = Redo.Edit.newBuilder().setKey(UnsafeByteOperations.unsafeWrap(key));
+            return (value == null ? record : record.setValue(UnsafeByteOperations.unsafeWrap(value))).build();
         }
     }
 }

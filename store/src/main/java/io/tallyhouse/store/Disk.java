@@ -17,18 +17,19 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** One node's data directory, open. */
-record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWriter writer, Closer resources)
+record Disk(
+        Index index, RedoLog log, Packs packs, LargeFiles files, DiskSpace space, BatchWriter writer, Closer resources)
         implements Closeable {
     private static final String FORMAT = "tallyhouse-store 2";
     /** It reads as the present one. The number rises because a release that ignored pacts would break them. */
     private static final String FORMAT_WITHOUT_PACTS = "tallyhouse-store 1";
 
     /** A directory that cannot be proved current is recorded as recovering before anything else is written. */
-    static Disk open(Path directory, Coordinator coordinator, Settings settings) {
+    static Disk open(Path directory, Coordinator coordinator, Settings settings, Syncer syncer) {
         Closer resources = Closer.create();
         try {
             try {
-                return open(directory, coordinator, settings, resources);
+                return open(directory, coordinator, settings, syncer, resources);
             } catch (IOException | RuntimeException problem) {
                 resources.close();
                 throw problem;
@@ -38,7 +39,8 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         }
     }
 
-    private static Disk open(Path directory, Coordinator coordinator, Settings settings, Closer resources)
+    private static Disk open(
+            Path directory, Coordinator coordinator, Settings settings, Syncer syncer, Closer resources)
             throws IOException {
         checkFormat(Directories.create(directory));
         Path indexDirectory = directory.resolve("index");
@@ -47,7 +49,13 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
             throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
         }
-        Index index = new Index(resources.register(new Database(Directories.create(indexDirectory))));
+        Database database = resources.register(new Database(Directories.create(indexDirectory)));
+        Overlay overlay = new Overlay(database);
+        PackFiles packFiles = new PackFiles(packDirectory, syncer);
+        RedoLog log = resources.register(
+                new RedoLog(directory.resolve("redo"), settings.get(StoreSettings.LOG_BYTES), overlay, packFiles));
+        log.replay();
+        Index index = new Index(database, overlay, log);
         DiskState found = index.state();
         boolean isNew = found.getStamp() == 0;
         long fingerprint =
@@ -61,14 +69,15 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
         DiskMark mark = resources.register(new DiskMark(directory));
         boolean current = !isNew && !found.getRecovering() && mark.proves(found.getStamp());
 
-        Packs packs = resources.register(new Packs(packDirectory, index, ballots));
+        Packs packs = resources.register(new Packs(packFiles, index, ballots));
         LargeFiles files = new LargeFiles(directory.resolve("files"), ballots, clock);
         DiskSpace space = new DiskSpace(directory, settings.get(StoreSettings.RESERVED_BYTES));
         Supplier<Batch> batches = () -> {
             packs.begin();
             return new Batch(index, packs, files, ballots, clock.millis());
         };
-        BatchWriter writer = resources.register(new BatchWriter(batches, mark, space));
+        BatchWriter writer =
+                resources.register(new BatchWriter(batches, mark, space, settings.get(StoreSettings.SYNC_SPACING)));
         // Beside the directory, so that emptying it on every node does not pass for a new cluster.
         Path created = directory.resolveSibling(directory.getFileName() + ".created");
         boolean wasCreated = Files.exists(created);
@@ -80,12 +89,13 @@ record Disk(Index index, Packs packs, LargeFiles files, DiskSpace space, BatchWr
                     .setLost(lost || found.getLost())
                     .setBlankId(lost ? blankId : found.getBlankId())
                     .setOwnerFingerprint(fingerprint)
+                    .setLogErasedAtMs(isNew ? clock.millis() : found.getLogErasedAtMs())
                     .setScrubEndedAtMs(isNew ? clock.millis() : found.getScrubEndedAtMs()));
         }
         if (!wasCreated) {
             DurableFiles.replace(created, new byte[0]);
         }
-        return new Disk(index, packs, files, space, writer, resources);
+        return new Disk(index, log, packs, files, space, writer, resources);
     }
 
     private static void checkFormat(Path directory) throws IOException {

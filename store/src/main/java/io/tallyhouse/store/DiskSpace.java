@@ -8,9 +8,12 @@ final class DiskSpace {
     /** How a holder tells a coordinator that trying again is no use. Callers of the store see {@code UNAVAILABLE}. */
     static final Failure FULL = Failure.TOO_LARGE;
 
+    private static final int BYTES_PER_LOOK = 256 << 10;
+
     private final Path directory;
     private final long reservedBytes;
     private volatile boolean full;
+    private long unseenBytes;
 
     DiskSpace(Path directory, long reservedBytes) {
         this.directory = directory;
@@ -20,6 +23,15 @@ final class DiskSpace {
 
     void refresh() {
         full = directory.toFile().getUsableSpace() < reservedBytes;
+    }
+
+    /** The writer's thread only. It looks after every so many bytes, and a job does in between. */
+    void wrote(long bytes) {
+        unseenBytes += bytes;
+        if (unseenBytes >= BYTES_PER_LOOK) {
+            unseenBytes = 0;
+            refresh();
+        }
     }
 
     boolean isFull() {

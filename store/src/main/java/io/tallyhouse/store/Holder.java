@@ -15,6 +15,7 @@ import java.util.Map;
 /** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
 final class Holder {
     private static final Duration RECOVERY_PAUSE = Duration.ofMillis(50);
+    private static final Duration CHECKPOINT_PAUSE = Duration.ofMillis(100);
     private static final int INDEX_THREADS = 4;
     private static final int FILE_THREADS = 16;
 
@@ -88,9 +89,10 @@ final class Holder {
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
-        onceCaughtUp(
-                "compaction",
-                new Compactor(disk, copies, coordinator.clock(), settings.get(StoreSettings.ERASE))::compactAll);
+        Compactor compactor = new Compactor(disk, copies, coordinator.clock(), settings.get(StoreSettings.ERASE));
+        onceCaughtUp("compaction", compactor::compactAll);
+        onceCaughtUp("erase", compactor::eraseLogIfDue);
+        jobs.repeat("checkpoint", CHECKPOINT_PAUSE, disk.log()::checkpoint);
         onceCaughtUp("scrub", new Scrubber(disk, copies, coordinator.clock(), settings)::scrubIfDue);
     }
 

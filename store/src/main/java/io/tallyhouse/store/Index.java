@@ -6,14 +6,17 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Extent;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Tenures;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads this node's rows and the queues derived from them. Only a {@link Batch} changes them. */
@@ -21,16 +24,20 @@ final class Index {
     record Wanted(long sinceMs, String key) {}
 
     private final Database database;
+    private final Overlay overlay;
+    private final RedoLog log;
     private final RecentRows recent = new RecentRows();
     private volatile DiskState state;
     private volatile Tenures tenures;
 
-    Index(Database database) {
+    Index(Database database, Overlay overlay, RedoLog log) {
         this.database = database;
-        this.state = database.get(Section.STATE.key())
+        this.overlay = overlay;
+        this.log = log;
+        this.state = overlay.get(Section.STATE.key())
                 .map(bytes -> Formats.parse(DiskState.parser(), bytes))
                 .orElse(DiskState.getDefaultInstance());
-        this.tenures = database.get(Section.GROUPS.key())
+        this.tenures = overlay.get(Section.GROUPS.key())
                 .map(bytes -> Formats.parse(Tenures.parser(), bytes))
                 .orElse(Tenures.getDefaultInstance());
     }
@@ -56,17 +63,17 @@ final class Index {
     @Nullable
     Row rowInMemory(String key) {
         Row row = recent.get(key);
-        return row != null || database.mayHave(Section.ROWS.key(key)) ? row : Row.getDefaultInstance();
+        if (row != null) {
+            return row;
+        }
+        Database.Edit edit = overlay.peek(Section.ROWS.key(key));
+        return edit == null ? null : parse(Optional.ofNullable(edit.value()));
     }
 
     /** The default row if there is none. */
     Row row(String key) {
         Row row = recent.get(key);
-        return row != null
-                ? row
-                : database.get(Section.ROWS.key(key))
-                        .map(bytes -> Formats.parse(Row.parser(), bytes))
-                        .orElse(Row.getDefaultInstance());
+        return row != null ? row : parse(overlay.get(Section.ROWS.key(key)));
     }
 
     List<Map.Entry<String, Row>> rows(String prefix, String after, int limit) {
@@ -74,7 +81,7 @@ final class Index {
         byte[] next = Section.after(Section.ROWS.key(after));
         // No UTF-8 text has this byte.
         byte[] end = Bytes.concat(first, new byte[] {(byte) 0xFF});
-        return database.scan(
+        return overlay.scan(
                 Arrays.compareUnsigned(first, next) > 0 ? first : next,
                 end,
                 limit,
@@ -83,7 +90,7 @@ final class Index {
 
     /** Entries of the feed, or of its tombstones. */
     List<FeedEntry> entries(Section section, long after, long through, int limit) {
-        return database.scan(
+        return overlay.scan(
                 section.key(after + 1),
                 Section.after(section.key(through)),
                 limit,
@@ -103,7 +110,7 @@ final class Index {
         if (state.getWanted() == 0) {
             return List.of();
         }
-        return database.scan(
+        return overlay.scan(
                 after == null ? Section.WANTED.key() : Section.after(Section.WANTED.key(after.key(), after.sinceMs())),
                 Section.WANTED.end(),
                 limit,
@@ -112,7 +119,7 @@ final class Index {
 
     /** The keys in a pack, by the offset of their bytes. */
     List<Map.Entry<Long, String>> packed(long pack, long fromOffset, int limit) {
-        return database.scan(
+        return overlay.scan(
                 Section.PACKED.key(pack, fromOffset),
                 Section.PACKED.key(pack + 1),
                 limit,
@@ -120,7 +127,7 @@ final class Index {
     }
 
     List<Map.Entry<Long, Long>> liveBytesByPack() {
-        return database.scan(
+        return overlay.scan(
                 Section.PACK_USE.key(),
                 Section.PACK_USE.end(),
                 Integer.MAX_VALUE,
@@ -128,7 +135,7 @@ final class Index {
     }
 
     List<Long> looseFiles(long after, int limit) {
-        return database.scan(
+        return overlay.scan(
                 Section.LOOSE_FILES.key(after + 1),
                 Section.LOOSE_FILES.end(),
                 limit,
@@ -136,11 +143,13 @@ final class Index {
     }
 
     boolean isLoose(long file) {
-        return database.get(Section.LOOSE_FILES.key(file)).isPresent();
+        return overlay.get(Section.LOOSE_FILES.key(file)).isPresent();
     }
 
-    /** Syncs {@code edits} together with new rows, of which a default one is a removal, and the new state. */
-    void commit(List<Database.Edit> edits, Map<String, Row> rows, DiskState next, Tenures nextTenures) {
+    /** Syncs {@code edits} and {@code extents} with new rows, of which a default one is a removal, and the new state. */
+    void commit(
+            List<Database.Edit> edits, List<Extent> extents, Map<String, Row> rows, DiskState next, Tenures nextTenures)
+            throws IOException {
         Map<String, ByteString> encoded = new HashMap<>();
         rows.forEach((key, row) -> {
             ByteString bytes = row.toByteString();
@@ -156,10 +165,14 @@ final class Index {
         if (!nextTenures.equals(tenures)) {
             edits.add(new Database.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
         }
-        database.write(edits);
+        log.commit(edits, extents);
         encoded.forEach(recent::put);
         // In this order, so that a group never shows as held before the recovery that it needs does.
         state = next;
         tenures = nextTenures;
+    }
+
+    private static Row parse(Optional<byte[]> row) {
+        return row.map(bytes -> Formats.parse(Row.parser(), bytes)).orElse(Row.getDefaultInstance());
     }
 }

@@ -28,7 +28,7 @@ final class Packs implements Closeable {
         }
     }
 
-    private final Path directory;
+    private final PackFiles files;
     private final BallotClock numbers;
     private final Map<Long, Long> fileBytes = new ConcurrentHashMap<>();
     private final Map<Long, Long> liveBytes = new ConcurrentHashMap<>();
@@ -36,14 +36,14 @@ final class Packs implements Closeable {
     private @Nullable FileChannel open;
     private long openPack;
     private long openBytes;
-    private boolean unsynced;
+    private boolean unwritten;
 
-    Packs(Path directory, Index index, BallotClock numbers) throws IOException {
-        this.directory = Directories.create(directory);
+    Packs(PackFiles files, Index index, BallotClock numbers) throws IOException {
+        this.files = files;
         this.numbers = numbers;
         index.liveBytesByPack().forEach(use -> liveBytes.put(use.getKey(), use.getValue()));
-        try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.toList()) {
+        try (Stream<Path> found = Files.list(Directories.create(files.directory()))) {
+            for (Path file : found.toList()) {
                 Long pack = Longs.tryParse(file.getFileName().toString());
                 if (pack != null) {
                     fileBytes.put(pack, Files.size(file));
@@ -53,7 +53,7 @@ final class Packs implements Closeable {
     }
 
     Path path(long pack) {
-        return directory.resolve(Long.toString(pack));
+        return files.path(pack);
     }
 
     long liveBytes(long pack) {
@@ -66,9 +66,9 @@ final class Packs implements Closeable {
                 .toList();
     }
 
-    /** Starts a batch. Bytes that a failed one left may not have reached the disk, so nothing goes after them. */
+    /** Starts a batch. Bytes that a failed one left may not have reached the file, so nothing goes after them. */
     void begin() {
-        if (unsynced || openBytes >= PACK_BYTES) {
+        if (unwritten || openBytes >= PACK_BYTES) {
             seal(openPack);
         }
     }
@@ -79,7 +79,7 @@ final class Packs implements Closeable {
         }
         try {
             FileChannel file = open == null ? create() : open;
-            unsynced = true;
+            unwritten = true;
             if (blocks.size() > buffer.remaining()) {
                 drain(file);
             }
@@ -94,11 +94,11 @@ final class Packs implements Closeable {
                 .build();
     }
 
-    void sync() throws IOException {
-        if (open != null && unsynced) {
+    /** Syncing is left to the {@link RedoLog}. */
+    void write() throws IOException {
+        if (open != null && unwritten) {
             drain(open);
-            open.force(false);
-            unsynced = false;
+            unwritten = false;
         }
     }
 
@@ -109,10 +109,10 @@ final class Packs implements Closeable {
         }
     }
 
-    /** Within a batch: syncs and ends {@code pack} if it is the one being appended to. */
+    /** Within a batch: ends {@code pack} if it is the one being appended to. */
     void finish(long pack) {
         try {
-            sync();
+            write();
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
@@ -140,7 +140,7 @@ final class Packs implements Closeable {
         fileBytes.put(pack, openBytes);
         open = null;
         openBytes = 0;
-        unsynced = false;
+        unwritten = false;
         buffer.clear();
         try {
             file.close();
@@ -153,7 +153,7 @@ final class Packs implements Closeable {
         openPack = numbers.next();
         Files.createFile(path(openPack));
         fileBytes.put(openPack, 0L);
-        Directories.sync(directory);
+        Directories.sync(files.directory());
         open = FileChannel.open(path(openPack), WRITE);
         return open;
     }

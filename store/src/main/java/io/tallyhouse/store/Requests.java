@@ -1,8 +1,6 @@
 package io.tallyhouse.store;
 
-import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Append;
 import io.tallyhouse.store.format.DiskState;
@@ -164,15 +162,9 @@ record Requests(
     }
 
     private Response readAll(Reads reads) {
-        Response.Builder response = Response.newBuilder();
-        for (Read read : reads.getReadsList()) {
-            try {
-                response.addCopies(copies.readVerified(read));
-            } catch (RequestException noCopy) {
-                response.addCopies(ByteString.EMPTY);
-            }
-        }
-        return response.build();
+        return Response.newBuilder()
+                .addAllCopies(copies.readAll(reads.getReadsList()))
+                .build();
     }
 
     private Response append(Append append) {

@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /** The parts of the index. Each key starts with its section's byte; numbers are big-endian and never negative. */
 enum Section {
+    /** The one {@code Checkpoint}. */
+    CHECKPOINT('c'),
     /** The one {@code DiskState}. */
     STATE('d'),
     /** Sequence number: a {@code FeedEntry}, one for each row. */
@@ -26,6 +28,9 @@ enum Section {
     PACK_USE('u'),
     /** Time and key: the key, whose bytes have been missing or damaged since then. */
     WANTED('w');
+
+    /** Tags are letters. */
+    static final int TAGS = 26;
 
     private final byte tag;
 
@@ -46,6 +51,15 @@ enum Section {
     /** Above every key of the section. */
     byte[] end() {
         return new byte[] {(byte) (tag + 1)};
+    }
+
+    static int indexOf(byte[] key) {
+        return key[0] - 'a';
+    }
+
+    /** Such a key is new when it is put, so a delete that meets its put cancels it. */
+    static boolean isPutOnce(byte[] key) {
+        return key[0] == FEED.tag || key[0] == TOMBSTONES.tag || key[0] == PACKED.tag;
     }
 
     /** The least key above {@code key}. */

@@ -42,7 +42,8 @@ public final class StoreService implements AutoCloseable {
                 .node(transport.self())
                 .filter(node -> node.roles().contains(Role.STORE))
                 .isPresent()) {
-            holder = new Holder(Disk.open(directory, coordinator, settings), coordinator, settings, meters);
+            holder =
+                    new Holder(Disk.open(directory, coordinator, settings, Syncer.REAL), coordinator, settings, meters);
         }
         return new StoreService(coordinator, holder);
     }

@@ -69,6 +69,8 @@ final class TestCluster implements AutoCloseable {
     final List<String> holders;
     final Map<String, String> settings = new ConcurrentHashMap<>(Map.of(
             StoreSettings.MAINTENANCE_INTERVAL.key(), "20",
+            // Small, so that faults meet checkpoints.
+            StoreSettings.LOG_BYTES.key(), "1000000",
             StoreSettings.RESERVED_BYTES.key(), "1"));
     final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
 

@@ -1,0 +1,191 @@
+package io.tallyhouse.store;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import io.tallyhouse.store.Database.Edit;
+import io.tallyhouse.store.RedoFile.Found;
+import io.tallyhouse.store.RedoFile.Position;
+import io.tallyhouse.store.format.Checkpoint;
+import io.tallyhouse.store.format.Extent;
+import io.tallyhouse.store.format.Redo;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a batch durable with one sync, of a record that has its edits and its objects' bytes. Two files take turns:
+ * during a lap of one, a checkpoint moves the other's lap to the packs and the database. The database is always as it
+ * was at the end of some lap, so a damaged log leaves an old disk and never a mixed one.
+ */
+final class RedoLog implements Closeable {
+    /** More bytes than this in a batch are not worth writing twice, and their pack is synced instead. */
+    private static final int MOST_COPIED_BYTES = 256 << 10;
+    /** A lap ends early if its keys would take more of the heap than it may of the disk. */
+    private static final int HEAP_BYTES_PER_KEY = 256;
+
+    private static final class Lap {
+        final int file;
+        final Position start;
+        final Set<Long> packs = new HashSet<>();
+        Position end;
+        /** After a failed sync the kernel forgets that pages were dirty, so another would prove nothing. */
+        volatile boolean packsInDoubt;
+
+        Lap(int file, long previousId) {
+            this.file = file;
+            start = new Position(0, previousId);
+            end = start;
+        }
+
+        Lap next() {
+            return new Lap(1 - file, end.id());
+        }
+    }
+
+    private final Closer resources = Closer.create();
+    private final List<RedoFile> files;
+    private final Overlay overlay;
+    private final PackFiles packs;
+    private final long lapBytes;
+    private final Set<Integer> filesToErase = ConcurrentHashMap.newKeySet();
+    private volatile Lap open;
+    private volatile @Nullable Lap ended;
+
+    RedoLog(Path directory, long bytes, Overlay overlay, PackFiles packs) throws IOException {
+        this.overlay = overlay;
+        this.packs = packs;
+        lapBytes = bytes / 2;
+        files = List.of(
+                resources.register(new RedoFile(Directories.create(directory).resolve("0"), packs.syncer())),
+                resources.register(new RedoFile(directory.resolve("1"), packs.syncer())));
+        Directories.sync(directory);
+        Checkpoint last = overlay.get(Section.CHECKPOINT.key())
+                .map(stored -> Formats.parse(Checkpoint.parser(), stored))
+                .orElse(Checkpoint.getDefaultInstance());
+        open = new Lap(last.getFile(), last.getPreviousId());
+    }
+
+    /** Call first. It repeats edits and runs no logic, so it brings back nothing that was deleted. */
+    void replay() throws IOException {
+        for (RedoFile file : files) {
+            // A process may have died between a write and its sync.
+            file.sync();
+        }
+        while (true) {
+            Lap next = open.next();
+            // The other file first: a record here that follows the same one is of a batch that failed.
+            if (ended == null && files.get(next.file).read(next.start).isPresent()) {
+                endLap();
+            }
+            Optional<Found> found = files.get(open.file).read(open.end);
+            if (found.isEmpty()) {
+                return;
+            }
+            Redo redo = found.get().redo();
+            packs.rewrite(redo.getExtentsList());
+            apply(
+                    Lists.transform(redo.getEditsList(), Edit::of),
+                    redo,
+                    found.get().end());
+        }
+    }
+
+    /** The writer's thread only. The extents have been written to their packs, but not synced. */
+    void commit(List<Edit> edits, List<Extent> extents) throws IOException {
+        if (open.end.offset() > 0 && (isLapFull() || (ended == null && !filesToErase.isEmpty()))) {
+            checkpoint();
+            endLap();
+        }
+        RedoFile file = files.get(open.file);
+        boolean erasing = open.end.offset() == 0 && filesToErase.contains(open.file);
+        if (erasing) {
+            file.truncate(0);
+        }
+        Redo.Builder builder = Redo.newBuilder();
+        edits.forEach(edit -> builder.addEdits(edit.toRecord()));
+        if (extents.stream().mapToLong(extent -> extent.getBlocks().size()).sum() <= MOST_COPIED_BYTES) {
+            builder.addAllExtents(extents);
+        } else {
+            syncPacks(extents.stream().map(Extent::getPack).collect(Collectors.toSet()));
+        }
+        Redo redo = builder.build();
+        apply(edits, redo, file.write(open.end, redo));
+        if (erasing) {
+            filesToErase.remove(open.file);
+        }
+    }
+
+    /** Any thread. Frees the file of the lap that has ended, if there is one. */
+    synchronized void checkpoint() throws IOException {
+        Lap lap = ended;
+        if (lap == null) {
+            return;
+        }
+        if (lap.packsInDoubt) {
+            for (Position at = lap.start; !at.equals(lap.end); ) {
+                Found found = files.get(lap.file)
+                        .read(at)
+                        .orElseThrow(() -> new IOException("the store's redo log is damaged"));
+                packs.rewrite(found.redo().getExtentsList());
+                at = found.end();
+            }
+            lap.packsInDoubt = false;
+        }
+        syncPacks(lap.packs);
+        Checkpoint checkpoint = Checkpoint.newBuilder()
+                .setFile(lap.next().file)
+                .setPreviousId(lap.end.id())
+                .build();
+        overlay.storeEndedLap(new Edit(Section.CHECKPOINT.key(), checkpoint.toByteArray()));
+        ended = null;
+    }
+
+    /** Within a batch. Each file is emptied when its next lap begins, which is as soon as checkpoints allow. */
+    void startErasing() {
+        filesToErase.addAll(List.of(0, 1));
+    }
+
+    boolean isErasing() {
+        return !filesToErase.isEmpty();
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+
+    private boolean isLapFull() {
+        return open.end.offset() >= lapBytes || overlay.openKeys() >= lapBytes / HEAP_BYTES_PER_KEY;
+    }
+
+    private void endLap() {
+        Lap lap = open;
+        overlay.endLap();
+        open = lap.next();
+        ended = lap;
+    }
+
+    private void apply(List<Edit> edits, Redo redo, Position end) {
+        redo.getExtentsList().forEach(extent -> open.packs.add(extent.getPack()));
+        open.end = end;
+        overlay.apply(edits);
+    }
+
+    private void syncPacks(Set<Long> numbers) throws IOException {
+        try {
+            packs.sync(numbers);
+        } catch (IOException problem) {
+            // The two laps may share a pack.
+            open.packsInDoubt = true;
+            Optional.ofNullable(ended).ifPresent(lap -> lap.packsInDoubt = true);
+            throw problem;
+        }
+    }
+}
