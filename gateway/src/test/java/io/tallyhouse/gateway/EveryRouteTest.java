@@ -36,7 +36,9 @@ class EveryRouteTest {
                     new AuditRoutes(_ -> Map.of(), List::of),
                     new RebuildRoutes(new FixedMembership()),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
-                    new IcebergRoutes(backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS))));
+                    new IcebergRoutes(
+                            backend,
+                            new IcebergService(backend.catalog(), store, Settings.DEFAULTS, System::nanoTime))));
     private final TestTenant victim = gateway.tenant("victim");
     private final TestTenant intruder = gateway.tenant("intruder");
     private final TestTable table = victim.table("t");

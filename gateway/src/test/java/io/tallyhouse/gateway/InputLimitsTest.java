@@ -17,8 +17,8 @@ class InputLimitsTest {
 
     private final TestGateway gateway = new TestGateway(
             Map.of("limit.ddl", "100000"),
-            (backend, store) -> List.of(
-                    new IcebergRoutes(backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS))));
+            (backend, store) -> List.of(new IcebergRoutes(
+                    backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS, System::nanoTime))));
     private final Caller caller = gateway.tenant("acme").caller;
 
     @AfterEach

@@ -8,6 +8,7 @@ import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.Mappings;
 import io.tallyhouse.iceberg.metadata.Parts;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.plan.ScanPlanner;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.iceberg.render.Renderings;
@@ -16,6 +17,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
+import java.util.function.LongSupplier;
 
 /** Tables as Iceberg, in both directions. One serves a whole node. */
 public final class IcebergService {
@@ -26,7 +28,7 @@ public final class IcebergService {
     private final ScanPlanner planner;
     private final RenderedObjects renderedObjects;
 
-    public IcebergService(Catalog catalog, ObjectStore store, Settings settings) {
+    public IcebergService(Catalog catalog, ObjectStore store, Settings settings, LongSupplier nanos) {
         // History gets half of the memory, three other caches an eighth each, and definitions the last eighth.
         long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
         long cacheBytes = historyBytes / 4;
@@ -38,11 +40,12 @@ public final class IcebergService {
         Renderings renderings = new Renderings(catalog, store);
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
-        loader = new TableLoader(catalog, listings, new EncodedListings(cacheBytes));
-        committer = new TableCommitter(catalog, store, listings, layouts, lists, memory);
+        RecentHolds holds = new RecentHolds(catalog.pins().holdDuration(), nanos, cacheBytes / 8);
+        loader = new TableLoader(catalog, listings, holds, new EncodedListings(cacheBytes - cacheBytes / 8));
+        committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
-        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists);
+        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists, holds);
     }
 
     public TableLoader loader() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.iceberg.render.Renderings;
@@ -36,12 +37,14 @@ final class PromisedFiles implements RenderedObjects {
     private final Renderings renderings;
     private final Listings listings;
     private final ManifestLists lists;
+    private final RecentHolds holds;
 
-    PromisedFiles(Catalog catalog, Renderings renderings, Listings listings, ManifestLists lists) {
+    PromisedFiles(Catalog catalog, Renderings renderings, Listings listings, ManifestLists lists, RecentHolds holds) {
         this.catalog = catalog;
         this.renderings = renderings;
         this.listings = listings;
         this.lists = lists;
+        this.holds = holds;
     }
 
     @Override
@@ -50,8 +53,8 @@ final class PromisedFiles implements RenderedObjects {
             return PromisedNames.parseList(path)
                     .map(name -> manifestList(table, name))
                     .or(() -> PromisedNames.parseTail(path)
-                            .flatMap(name -> lists.tailManifest(
-                                    table, hold(table, name.snapshotId()).getDefinition(), path)))
+                            .flatMap(name ->
+                                    lists.tailManifest(table, hold(table, name).getDefinition(), path)))
                     .or(() -> stored(table, path).map(FoundObject::stored));
         } catch (RequestException failure) {
             if (Refusals.isGone(failure)) {
@@ -69,11 +72,18 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     private FoundObject manifestList(TableId table, PromisedNames.ListName name) {
-        TableDescription now = hold(table, name.snapshotId());
+        TableDescription now = hold(table, name);
         if (name.edition() > Definitions.edition(now.getDefinition())) {
             throw Failure.NOT_FOUND.because("the table has had no edition " + name.edition());
         }
         return lists.ofAnyAge(table, now, name.snapshotId(), name.edition()).file();
+    }
+
+    private TableDescription hold(TableId table, PromisedNames.ListName name) {
+        return holds.of(table)
+                .filter(held -> held.getHead().getSnapshotId() == name.snapshotId()
+                        && Definitions.edition(held.getDefinition()) == name.edition())
+                .orElseGet(() -> hold(table, name.snapshotId()));
     }
 
     /** A snapshot that can get no new hold is still served while an earlier one lasts. */

@@ -1,8 +1,10 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
 import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -22,11 +24,13 @@ import java.util.function.Supplier;
 public final class TableLoader {
     private final Catalog catalog;
     private final Listings listings;
+    private final RecentHolds holds;
     private final EncodedListings encoded;
 
-    TableLoader(Catalog catalog, Listings listings, EncodedListings encoded) {
+    TableLoader(Catalog catalog, Listings listings, RecentHolds holds, EncodedListings encoded) {
         this.catalog = catalog;
         this.listings = listings;
+        this.holds = holds;
         this.encoded = encoded;
     }
 
@@ -36,7 +40,7 @@ public final class TableLoader {
     }
 
     private TableDescription hold(TableRef table) {
-        return catalog.pins().hold(table, OptionalLong.empty());
+        return holds.remember(table.id(), catalog.pins().hold(table, OptionalLong.empty()));
     }
 
     /** The reply to a create: the table as it began, whatever has become of it before a resend. */
@@ -56,8 +60,11 @@ public final class TableLoader {
     }
 
     /** The reply to a commit that has been applied. A table that was dropped since shows only what is still held. */
-    public Listing afterCommit(TableId table, List<RequestKey> keys) {
-        return Refusals.afterChange(() -> unlessGone(() -> hold(TableRef.byId(table)))
+    public Listing afterCommit(Applied commit, List<RequestKey> keys) {
+        TableId table = commit.table();
+        return Refusals.afterChange(() -> commit.held()
+                .map(held -> holds.remember(table, held))
+                .or(() -> unlessGone(() -> hold(TableRef.byId(table))))
                 .filter(now -> now.getHead().getState() != TableState.DROPPED)
                 .flatMap(now -> unlessGone(() -> listings.of(table, now)))
                 .orElseGet(() -> dropped(table, keys)));

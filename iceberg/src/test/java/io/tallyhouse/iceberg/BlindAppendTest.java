@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
@@ -86,6 +87,15 @@ class BlindAppendTest {
     void itIsRefusedOnceThePropertyIsOff() {
         Runnable send = preparedAppend();
         lake.engine(table).updateProperties().remove(Definitions.BLIND_APPENDS).commit();
+        assertRefusedOnceOvertaken(send);
+    }
+
+    @Test
+    void norDoesItLandOnANodeThatHasYetToHearOfThat() {
+        lake.append(table, 0);
+        Runnable send = preparedAppend();
+        Table elsewhere = new BaseTable(new EngineOperations(lake.newNode(), lake.store, table), "elsewhere");
+        elsewhere.updateProperties().remove(Definitions.BLIND_APPENDS).commit();
         assertRefusedOnceOvertaken(send);
     }
 

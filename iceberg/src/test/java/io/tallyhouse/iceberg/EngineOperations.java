@@ -61,8 +61,7 @@ final class EngineOperations implements TableOperations {
     void send(List<UpdateRequirement> requirements, List<MetadataUpdate> updates) {
         String json = UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates));
         lastRequest = CommitRequest.of(UpdateTableRequestParser.fromJson(json), Optional.empty());
-        node.committer().commit(table, lastRequest);
-        current = parse(node.loader().afterCommit(table.id(), List.of()));
+        current = parse(node.loader().afterCommit(node.committer().commit(table, lastRequest), List.of()));
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -55,7 +57,15 @@ final class Lake {
     private long files;
 
     IcebergService newNode() {
-        return new IcebergService(catalog, store, Settings.DEFAULTS);
+        return newNode(catalog, store, Settings.DEFAULTS);
+    }
+
+    IcebergService newNode(Catalog seenCatalog, ObjectStore seenStore, Settings settings) {
+        return new IcebergService(
+                seenCatalog,
+                seenStore,
+                settings,
+                () -> TimeUnit.MILLISECONDS.toNanos(memory.groups().clock().millis()));
     }
 
     TableRef create(Map<String, String> properties) {

@@ -3,20 +3,28 @@ package io.tallyhouse.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddSchema;
@@ -46,6 +54,31 @@ class RenderingCostTest {
 
         assertThat(written).hasSize(2).allMatch(object -> object.size() < 10_000);
         assertThat(writtenBy(() -> lake.newNode().loader().load(table))).isEmpty();
+    }
+
+    @Test
+    void anEnginesAppendAsksForNothingTwice() {
+        List<String> calls = new CopyOnWriteArrayList<>();
+        Catalog real = lake.catalog;
+        Catalog counted = new Catalog(
+                real.shards(),
+                noting(Tables.class, real.tables(), calls),
+                noting(Commits.class, real.commits(), calls),
+                noting(Pins.class, real.pins(), calls),
+                real.upkeep(),
+                real.inventory());
+        IcebergService node = lake.newNode(counted, noting(ObjectStore.class, lake.store, calls), Settings.DEFAULTS);
+        Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
+        engine.newAppend().appendFile(lake.dataFile(table, 0)).commit();
+        calls.clear();
+
+        engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
+
+        assertThat(calls)
+                .as("a load, the engine's list and manifest, the commit, a load, and the new list's files")
+                .containsExactly("hold", "stat", "readAll", "stat", "readAll", "commit", "hold", "changes");
+        assertThat(EngineOperations.json(node.loader().load(table)))
+                .isEqualTo(EngineOperations.json(lake.newNode().loader().load(table)));
     }
 
     @Test
@@ -125,7 +158,7 @@ class RenderingCostTest {
     @Test
     void aHistoryOfHugeSummariesIsCutToFitAndIsTheSameOnEveryNode() {
         Settings small = new Settings(Map.of(IcebergSettings.CACHE_BYTES.key(), "8000000"));
-        IcebergService warm = new IcebergService(lake.catalog, lake.store, small);
+        IcebergService warm = lake.newNode(lake.catalog, lake.store, small);
         Commit large = Commit.newBuilder()
                 .addSnapshots(SnapshotDraft.newBuilder().putSummary("note", "x".repeat(50_000)))
                 .build();
@@ -136,9 +169,8 @@ class RenderingCostTest {
         String shown = EngineOperations.json(warm.loader().load(table));
 
         assertThat(shown).hasSizeBetween(500_000, 1_100_000).contains("\"current-snapshot-id\":100,");
-        assertThat(EngineOperations.json(new IcebergService(lake.catalog, lake.store, small)
-                        .loader()
-                        .load(table)))
+        assertThat(EngineOperations.json(
+                        lake.newNode(lake.catalog, lake.store, small).loader().load(table)))
                 .isEqualTo(shown);
     }
 
@@ -188,6 +220,13 @@ class RenderingCostTest {
         assertThat(lake.rendered(table))
                 .filteredOn(object -> object.size() > 10_000)
                 .hasSize(Math.ceilDiv(MANY_FILES, 8192));
+    }
+
+    private static <T> T noting(Class<T> type, T real, List<String> calls) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            calls.add(method.getName());
+            return method.invoke(real, arguments);
+        });
     }
 
     private List<DataFile> bulkLoad() {

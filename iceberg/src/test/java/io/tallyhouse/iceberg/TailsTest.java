@@ -152,7 +152,7 @@ class TailsTest {
             }
             return method.invoke(lake.store, arguments);
         });
-        IcebergService slow = new IcebergService(lake.catalog, store, Settings.DEFAULTS);
+        IcebergService slow = lake.newNode(lake.catalog, store, Settings.DEFAULTS);
 
         slow.committer().commit(table, request);
 

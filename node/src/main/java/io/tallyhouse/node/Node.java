@@ -176,7 +176,7 @@ final class Node implements AutoCloseable {
 
         Gateway.Security security = secrets.forPorts(home.tenants(), clock.checked());
         SignedCredentials credentials = new SignedCredentials(config.secret());
-        IcebergService iceberg = new IcebergService(catalog, objects, settings);
+        IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
         own(S3Server.start(
                 config.s3ListenAddress(),
                 security.tls(),

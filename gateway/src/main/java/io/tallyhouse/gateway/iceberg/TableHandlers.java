@@ -17,6 +17,7 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.commit.NewTables;
+import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -84,15 +85,15 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     Response commit(Request request) {
         CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey());
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
-        TableId table =
+        Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
-        Listing listing = iceberg.loader().afterCommit(table, commit.keys());
+        Listing listing = iceberg.loader().afterCommit(applied, commit.keys());
         return reply(
                 iceberg.loader().metadataJson(listing),
                 Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
 
-    private TableId auditedChange(Request request, CommitRequest commit, Optional<TableId> meant) {
+    private Applied auditedChange(Request request, CommitRequest commit, Optional<TableId> meant) {
         String altered = commit.updates().stream()
                 .filter(TableHandlers::isDdl)
                 .map(update -> update.getClass().getSimpleName())
@@ -114,22 +115,20 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         };
     }
 
-    private TableId change(Request request, CommitRequest commit, Optional<TableId> meant) {
+    private Applied change(Request request, CommitRequest commit, Optional<TableId> meant) {
         try {
-            return backend.onTable(request, table -> {
-                iceberg.committer().commit(table, commit);
-                return table.id();
-            });
+            return backend.onTable(request, table -> iceberg.committer().commit(table, commit));
         } catch (RequestException refusal) {
             // The table may have lost the name since an earlier copy of this request landed.
             return meant.filter(table ->
                             Refusals.isFinal(refusal) && iceberg.committer().wasApplied(table, commit))
+                    .map(Applied::new)
                     .orElseThrow(() -> refusal);
         }
     }
 
     /** The content lands first and the name second, so a reader never finds the table half made. */
-    private TableId completeStaged(Request request, CommitRequest commit, Optional<TableId> meant) {
+    private Applied completeStaged(Request request, CommitRequest commit, Optional<TableId> meant) {
         TableId table = meant.orElseThrow(() -> Failure.UNSUPPORTED.because(
                 "a commit can create only a table that was staged: send stage-create first, and assign its UUID"));
         iceberg.committer().commit(TableRef.byId(table), commit);
@@ -143,7 +142,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                         : refusal;
             }
         }
-        return table;
+        return new Applied(table);
     }
 
     /** Naming and dropping each raise the version, so one that lapsed unnamed is at 1. */

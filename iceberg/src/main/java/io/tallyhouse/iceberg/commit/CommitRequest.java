@@ -71,6 +71,13 @@ public record CommitRequest(List<UpdateRequirement> requirements, List<MetadataU
                 && !requires(AssertCurrentSchemaID.class);
     }
 
+    boolean addsSnapshotOn(long shownParentId) {
+        List<AddSnapshot> added = updates(AddSnapshot.class);
+        return !added.isEmpty()
+                && Long.valueOf(shownParentId)
+                        .equals(added.getFirst().snapshot().parentId());
+    }
+
     boolean assertsMain() {
         return requirements(AssertRefSnapshotID.class).stream()
                 .anyMatch(ref -> ref.refName().equals(SnapshotRef.MAIN_BRANCH));

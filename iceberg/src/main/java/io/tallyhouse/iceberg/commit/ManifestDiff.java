@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,7 +139,7 @@ final class ManifestDiff {
     }
 
     private InputFile open(String location) {
-        InputFile file = io.newInputFile(location);
+        StoreInputFile file = io.newInputFile(location);
         Optional<ByteString> unstored = tails.apply(
                         location.substring(TablePaths.uri(table, "").length()))
                 .map(FoundObject::bytes);
@@ -148,6 +149,6 @@ final class ManifestDiff {
         if (!file.exists()) {
             throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));
         }
-        return file;
+        return file.fetchedIfSmall();
     }
 }

@@ -4,6 +4,8 @@ import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
+import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.model.Failure;
@@ -11,15 +13,24 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.model.store.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 
 /** Lands engines' commits. A call that returns has been applied, now or by an earlier copy of the request. */
 public final class TableCommitter {
+    /** @param held the table as the commit left it, if it also held that head */
+    public record Applied(TableId table, Optional<TableDescription> held) {
+        public Applied(TableId table) {
+            this(table, Optional.empty());
+        }
+    }
+
     private static final int MAX_ATTEMPTS = 5;
     private static final int MAX_EXPIRY_HOLDS = 1000;
     private static final int HOLDS_AT_ONCE = 32;
@@ -29,6 +40,7 @@ public final class TableCommitter {
     private final Listings listings;
     private final Layouts layouts;
     private final ManifestLists lists;
+    private final RecentHolds holds;
     private final ImportMemory memory;
 
     public TableCommitter(
@@ -37,27 +49,32 @@ public final class TableCommitter {
             Listings listings,
             Layouts layouts,
             ManifestLists lists,
+            RecentHolds holds,
             ImportMemory memory) {
         this.catalog = catalog;
         this.store = store;
         this.listings = listings;
         this.layouts = layouts;
         this.lists = lists;
+        this.holds = holds;
         this.memory = memory;
     }
 
-    public void commit(TableRef table, CommitRequest request) {
-        TableDescription now = catalog.tables().describe(table);
+    public Applied commit(TableRef table, CommitRequest request) {
+        // The shard checks the head and the definition that a snapshot was prepared for, so they may be a guess.
+        TableDescription now = holds.of(table.id())
+                .filter(held -> request.addsSnapshotOn(SnapshotIds.shown(
+                        held.getHead().getSnapshotId(), held.getHead().getAlias())))
+                .orElseGet(() -> catalog.tables().describe(table));
         for (int attempt = 1; ; attempt++) {
             try {
-                attempt(table, now, request);
-                return;
+                return new Applied(table.id(), attempt(table, now, request));
             } catch (RequestException refusal) {
                 if (!Refusals.isFinal(refusal)) {
                     throw refusal;
                 }
                 if (wasApplied(table.id(), request)) {
-                    return;
+                    return new Applied(table.id());
                 }
                 // If the table moved meanwhile, the client's requirements decide whether that matters.
                 TableDescription before = now;
@@ -75,7 +92,7 @@ public final class TableCommitter {
         return catalog.commits().firstAnswer(table, request.keys()).isPresent();
     }
 
-    private void attempt(TableRef table, TableDescription now, CommitRequest request) {
+    private Optional<TableDescription> attempt(TableRef table, TableDescription now, CommitRequest request) {
         if (request.createsTable() && now.getHead().getState() != TableState.STAGED) {
             throw Failure.CONFLICT.because("Requirement failed: table already exists");
         }
@@ -90,8 +107,11 @@ public final class TableCommitter {
                     || commit.getRaiseFloorTo() > 0
                     || commit.getKeysCount() > 0) {
                 holdForCleanUp(table.id(), result.expired());
-                lists.commit(table, head, commit);
+                return Optional.of(lists.commit(table, head, commit))
+                        .filter(CommitResult::hasHeld)
+                        .map(CommitResult::getHeld);
             }
+            return Optional.empty();
         }
     }
 

@@ -81,6 +81,7 @@ final class Translation {
         if (!snapshots.isEmpty()) {
             edit.ifPresent(DefinitionEdit::requireClientsSpecIds);
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
+            commit.setHoldsHead(true);
             commit.addAllSnapshots(snapshots.read(
                     new ManifestDiff(table, layout, store, path -> lists.tailManifest(table, present, path), memory),
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),

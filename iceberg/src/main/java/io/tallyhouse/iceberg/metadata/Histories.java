@@ -80,6 +80,23 @@ public final class Histories {
         return history;
     }
 
+    /** Saves the next listing a read, if the line that is known ends just before this snapshot. */
+    void extend(TableId table, Definition definition, long floor, Snapshot next) {
+        IdLine ids = IdLine.of(definition);
+        long first = Math.max(floor, ids.firstOfLast(maxListed, next.getId()));
+        Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
+        cache.asMap().computeIfPresent(key, (_, known) -> {
+            if (ids.next(known.line().getLast().id()) != next.getId()) {
+                return known;
+            }
+            List<ListedSnapshot> line = new ArrayList<>(known.line());
+            line.removeIf(snapshot -> snapshot.id() < first);
+            line.add(ListedSnapshot.of(table, next, key.edition()));
+            dropWhatDoesNotFit(line);
+            return new History(Math.max(known.floor(), first), line, known.tagged());
+        });
+    }
+
     /** Asks the catalog unless a load has lately listed the snapshot. */
     public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
         Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));

@@ -25,6 +25,10 @@ public final class Listings {
     }
 
     public Listing of(TableId table, TableDescription now) {
+        if (now.hasHeadSnapshot()) {
+            histories.extend(
+                    table, now.getDefinition(), TableVersion.of(now.getHead()).floor(), now.getHeadSnapshot());
+        }
         return of(table, TableVersion.of(now.getHead()), now.getDefinition(), now.getWriterMarkersList());
     }
 

@@ -13,6 +13,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Operation;
@@ -109,16 +110,18 @@ public final class ManifestLists {
     }
 
     /** Lands an engine's commit. The engine reads the new list at once, so the same log entry notes a small append's tail. */
-    public void commit(TableRef table, Listing head, Commit commit) {
+    public CommitResult commit(TableRef table, Listing head, Commit commit) {
         Series series = new Series(table.id(), head.definition());
         Optional<RenderingDraft> note = noteAhead(series, head, commit);
-        Commit.Builder withNote = commit.toBuilder().setHoldsHead(commit.getSnapshotsCount() > 0);
+        Commit.Builder withNote = commit.toBuilder();
         note.ifPresent(withNote::addRenderings);
+        CommitResult result = catalog.commits().commit(table, withNote.build());
         // If an earlier copy of the request landed, the snapshot has that copy's note.
-        if (catalog.commits().commit(table, withNote.build()).getKnownKeysCount() == 0) {
+        if (result.getKnownKeysCount() == 0) {
             note.map(RenderingDraft::getRendering)
                     .ifPresent(landed -> notes.put(series.key(landed.getSnapshotId()), landed));
         }
+        return result;
     }
 
     /** Empty if the snapshot can get no new hold. */
@@ -188,7 +191,8 @@ public final class ManifestLists {
         }
         return cached(series, snapshotId).or(() -> {
             StoredObject list = Renderings.object(series.table(), note);
-            List<ManifestFile> manifests = CoreInternals.readList(new StoreInputFile(renderings.store(), list));
+            List<ManifestFile> manifests =
+                    CoreInternals.readList(new StoreInputFile(renderings.store(), list).fetchedIfSmall());
             return Optional.of(
                     remember(series, new ManifestList(snapshotId, FoundObject.stored(list), manifests, null)));
         });

@@ -158,6 +158,7 @@ final class SnapshotRenderer {
         String location = run.manifest().path();
         try (InputStream in = new TableFileIO(renderings.store(), table)
                 .newInputFile(location)
+                .fetchedIfSmall()
                 .newStream()) {
             return new InMemoryInputFile(location, in.readAllBytes());
         } catch (IOException problem) {

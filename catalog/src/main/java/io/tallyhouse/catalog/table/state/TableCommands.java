@@ -66,6 +66,10 @@ final class TableCommands {
         CommitResult result = Landing.whole(table, land.getHeader(), land.getChanges());
         if (land.getHeader().getCommit().getHoldsHead()) {
             Leases.hold(table, HoldRequest.getDefaultInstance());
+            result = result.toBuilder()
+                    .setHeld(TableQueries.describe(table).toBuilder()
+                            .setHeadSnapshot(History.snapshot(table, result.getSnapshotId())))
+                    .build();
         }
         return TableReply.newBuilder().setResult(result);
     }
