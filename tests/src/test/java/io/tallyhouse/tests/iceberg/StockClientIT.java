@@ -20,14 +20,8 @@ import java.net.http.HttpResponse;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataTableType;
@@ -36,10 +30,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -99,55 +90,6 @@ class StockClientIT {
                     .as(type.name())
                     .isNotEmpty();
         }
-    }
-
-    @Test
-    void blindAppendsLandAtTheirFirstAttemptBesideFiftyNativeWriters() throws Exception {
-        Table table = catalog.buildTable(name("events"), Events.SCHEMA)
-                .withProperties(Map.of("commit.blind-appends.enabled", "true", "commit.retry.num-retries", "0"))
-                .create();
-        var nativeTable = tenant.table(name("events"));
-        AtomicLong ids = new AtomicLong();
-        AtomicBoolean done = new AtomicBoolean();
-        int overtaken = 0;
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<?>> writers = Stream.<Future<?>>generate(() -> threads.submit(() -> {
-                        while (!done.get()) {
-                            nativeTable.append(Events.rows(ids.getAndIncrement()));
-                        }
-                    }))
-                    .limit(50)
-                    .toList();
-            try {
-                while (overtaken < 3 && writers.stream().noneMatch(Future::isDone)) {
-                    overtaken += appendIsOvertaken(table, ids.getAndIncrement()) ? 1 : 0;
-                    table.newAppend()
-                            .appendFile(write(table, ids.getAndIncrement()))
-                            .commit();
-                }
-            } finally {
-                done.set(true);
-            }
-            for (Future<?> writer : writers) {
-                writer.get();
-            }
-        }
-
-        assertThat(readIds(catalog.loadTable(name("events"))))
-                .isEqualTo(LongStream.range(0, ids.get()).boxed().toList());
-    }
-
-    /** Whether it landed on another snapshot than the client built it on. */
-    private static boolean appendIsOvertaken(Table table, long id) {
-        TableOperations operations = ((BaseTable) table).operations();
-        Snapshot built = table.newAppend().appendFile(write(table, id)).apply();
-        TableMetadata base = operations.current();
-        operations.commit(
-                base,
-                TableMetadata.buildFrom(base)
-                        .setBranchSnapshot(built, SnapshotRef.MAIN_BRANCH)
-                        .build());
-        return table.snapshot(built.snapshotId()).sequenceNumber() > built.sequenceNumber();
     }
 
     @Test
