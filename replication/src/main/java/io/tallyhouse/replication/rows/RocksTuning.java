@@ -37,9 +37,8 @@ public final class RocksTuning implements Databases {
     private static final int FLUSH_THREADS = 2;
     private static final int COMPACTION_THREADS = 2 * CompactionPace.AT_ONCE;
     private static final int BLOOM_BITS_PER_KEY = 10;
-    private static final int DELETION_WINDOW_KEYS = 10_000;
-    private static final int DELETIONS_TO_COMPACT = 5_000;
-    private static final double DELETED_SHARE_TO_COMPACT = 0.3;
+    private static final int DELETION_WINDOW_KEYS = 50_000;
+    private static final int DELETIONS_TO_COMPACT = 49_000;
 
     private final Cache cache;
     private final WriteBufferManager writeBuffers;
@@ -82,10 +81,11 @@ public final class RocksTuning implements Databases {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         pace.govern(options);
-        // Queues are deleted from their head, and every scan of one would step over the tombstones.
+        // A scan would step over a long run of tombstones. Shorter runs are in every flush, and pushing each of those
+        // to the bottom would rewrite all the idle tables' rows.
         options.setTablePropertiesCollectorFactory(
                 List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-                        DELETION_WINDOW_KEYS, DELETIONS_TO_COMPACT, DELETED_SHARE_TO_COMPACT)));
+                        DELETION_WINDOW_KEYS, DELETIONS_TO_COMPACT, 0)));
         Gauge.builder(
                         FlushWatch.GAUGE,
                         () -> anyFlushIsStuck(metrics.config().clock().monotonicTime()) ? 1 : 0)
