@@ -30,10 +30,11 @@ lines and the failures last.
 
 ## Where a reboot's time goes
 
-Both times near the limit were in the case of a silent machine, which took 2 s longer than that of a dead one on every run. A rebooted node
+Both times near the limit were in the case of a silent machine, which took about 2 s longer than that of a dead one. A rebooted node
 probed all its peers, and a round lasts until its slowest answer. The silent machine accepts a connection and says nothing, so the round took
 its whole timeout, though that member was out and its answer was not needed. A replica now skips a member that is out and not connected.
-Most of the rest is the JVM's start and the opening of 25 RocksDBs.
+On four cores of a busy machine, three reboots went from 6.2, 7.8 and 7.4 s to 4.0, 5.6 and 5.3 s, the same as beside a dead one.
+The groups now have leaders before the node's ports open, so the rest is the start of the process.
 
 ## A test that raced
 
