@@ -41,7 +41,7 @@ public final class IcebergService {
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
         RecentHolds holds = new RecentHolds(catalog.pins().holdDuration(), nanos, cacheBytes / 8);
-        loader = new TableLoader(catalog, listings, holds, new EncodedListings(cacheBytes - cacheBytes / 8));
+        loader = new TableLoader(catalog, listings, lists, holds, new EncodedListings(cacheBytes - cacheBytes / 8));
         committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);

@@ -1,42 +1,73 @@
 package io.tallyhouse.iceberg;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
 import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.KnownTable;
+import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Loads tables for engines. */
 public final class TableLoader {
+    private static final int LISTED_TABLES = 20_000;
+    private static final KnownTable UNKNOWN = KnownTable.newBuilder()
+            .setRenderingName(ManifestLists.FIRST_NOTE_NAME)
+            .build();
+
+    private final Cache<TableId, KnownTable> listed =
+            Caffeine.newBuilder().maximumSize(LISTED_TABLES).build();
     private final Catalog catalog;
     private final Listings listings;
+    private final ManifestLists lists;
     private final RecentHolds holds;
     private final EncodedListings encoded;
 
-    TableLoader(Catalog catalog, Listings listings, RecentHolds holds, EncodedListings encoded) {
+    TableLoader(Catalog catalog, Listings listings, ManifestLists lists, RecentHolds holds, EncodedListings encoded) {
         this.catalog = catalog;
         this.listings = listings;
+        this.lists = lists;
         this.holds = holds;
         this.encoded = encoded;
     }
 
     /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
     public Listing load(TableRef table) {
-        return listings.of(table.id(), hold(table));
+        Pins.Loaded loaded =
+                catalog.pins().load(table, Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN));
+        holds.remember(table.id(), loaded.table());
+        loaded.rendering()
+                .ifPresent(note -> lists.expect(table.id(), loaded.table().getDefinition(), note));
+        return noted(listings.of(table.id(), loaded));
+    }
+
+    private Listing noted(Listing listing) {
+        listed.put(
+                listing.table(),
+                KnownTable.newBuilder()
+                        .setDefinitionVersion(listing.definition().getVersion())
+                        .setSnapshotId(listing.snapshotId())
+                        .setRenderingName(ManifestLists.noteName(listing.table(), listing.definition()))
+                        .build());
+        return listing;
     }
 
     private TableDescription hold(TableRef table) {
@@ -66,7 +97,7 @@ public final class TableLoader {
                 .map(held -> holds.remember(table, held))
                 .or(() -> unlessGone(() -> hold(TableRef.byId(table))))
                 .filter(now -> now.getHead().getState() != TableState.DROPPED)
-                .flatMap(now -> unlessGone(() -> listings.of(table, now)))
+                .flatMap(now -> unlessGone(() -> noted(listings.of(table, now))))
                 .orElseGet(() -> dropped(table, keys)));
     }
 

@@ -58,6 +58,7 @@ class RenderingCostTest {
 
     @Test
     void anEnginesAppendAsksForNothingTwice() {
+        lake.engine(table).newAppend().appendFile(lake.dataFile(table, 0)).commit();
         List<String> calls = new CopyOnWriteArrayList<>();
         Catalog real = lake.catalog;
         Catalog counted = new Catalog(
@@ -68,15 +69,17 @@ class RenderingCostTest {
                 real.upkeep(),
                 real.inventory());
         IcebergService node = lake.newNode(counted, noting(ObjectStore.class, lake.store, calls), Settings.DEFAULTS);
-        Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
-        engine.newAppend().appendFile(lake.dataFile(table, 0)).commit();
         calls.clear();
 
-        engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
+        Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
+        engine.currentSnapshot().allManifests(engine.io());
+        assertThat(calls).as("on a node that has never seen the table").containsExactly("load", "names", "changes");
 
+        calls.clear();
+        engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
         assertThat(calls)
                 .as("a load, the engine's list and manifest, the commit, a load, and the new list's files")
-                .containsExactly("hold", "stat", "readAll", "stat", "readAll", "commit", "hold", "changes");
+                .containsExactly("load", "stat", "readAll", "stat", "readAll", "commit", "load", "changes");
         assertThat(EngineOperations.json(node.loader().load(table)))
                 .isEqualTo(EngineOperations.json(lake.newNode().loader().load(table)));
     }

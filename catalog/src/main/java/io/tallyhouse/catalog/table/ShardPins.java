@@ -10,6 +10,7 @@ import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.KnownTable;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableDescription;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Takes, renews and ends pins in their tables' shards. */
@@ -100,7 +102,26 @@ record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration
     public TableDescription hold(TableRef table, OptionalLong snapshotId) {
         HoldRequest.Builder hold = HoldRequest.newBuilder();
         snapshotId.ifPresent(hold::setSnapshotId);
-        TableReply already = shards.read(query(target(table)).setHold(hold));
+        return holdUnless(shards.read(query(target(table)).setHold(hold)), table, hold);
+    }
+
+    @Override
+    public Loaded load(TableRef table, KnownTable known) {
+        TableReply news = shards.read(
+                query(target(table)).setHold(HoldRequest.newBuilder().setKnown(known)));
+        TableDescription held = holdUnless(news, table, HoldRequest.newBuilder());
+        // A rebuild between the two calls changes the version, and what the ids mean.
+        if (held.getHead().getDefinitionVersion() != news.getHead().getDefinitionVersion()) {
+            return new Loaded(held, List.of(), List.of(), Optional.empty());
+        }
+        return new Loaded(
+                held,
+                news.getPartsList(),
+                news.getSnapshotsList(),
+                news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty());
+    }
+
+    private TableDescription holdUnless(TableReply already, TableRef table, HoldRequest.Builder hold) {
         return already.hasDescription()
                 ? already.getDescription()
                 : shards.execute(command(target(table)).setHold(hold)).getDescription();

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.metadata;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
@@ -56,8 +57,12 @@ public final class Histories {
                 .build();
     }
 
-    /** The line ends at the version's snapshot. It starts above the floor if older ones are gone or do not fit. */
-    History of(TableId table, TableVersion version, Definition definition) {
+    /**
+     * The line ends at the version's snapshot. It starts above the floor if older ones are gone or do not fit.
+     *
+     * @param atHand consecutive snapshots that need not be read
+     */
+    History of(TableId table, TableVersion version, Definition definition, List<Snapshot> atHand) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
@@ -65,7 +70,7 @@ public final class Histories {
         IdLine ids = IdLine.of(definition);
         History known = Objects.requireNonNullElse(cache.getIfPresent(key), NONE);
         long first = Math.max(version.floor(), ids.firstOfLast(maxListed, version.snapshotId()));
-        List<ListedSnapshot> line = line(key, ids, known, first, version.snapshotId());
+        List<ListedSnapshot> line = line(key, ids, known, first, version.snapshotId(), atHand);
         History history = new History(
                 first,
                 line,
@@ -80,23 +85,6 @@ public final class Histories {
         return history;
     }
 
-    /** Saves the next listing a read, if the line that is known ends just before this snapshot. */
-    void extend(TableId table, Definition definition, long floor, Snapshot next) {
-        IdLine ids = IdLine.of(definition);
-        long first = Math.max(floor, ids.firstOfLast(maxListed, next.getId()));
-        Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
-        cache.asMap().computeIfPresent(key, (_, known) -> {
-            if (ids.next(known.line().getLast().id()) != next.getId()) {
-                return known;
-            }
-            List<ListedSnapshot> line = new ArrayList<>(known.line());
-            line.removeIf(snapshot -> snapshot.id() < first);
-            line.add(ListedSnapshot.of(table, next, key.edition()));
-            dropWhatDoesNotFit(line);
-            return new History(Math.max(known.floor(), first), line, known.tagged());
-        });
-    }
-
     /** Asks the catalog unless a load has lately listed the snapshot. */
     public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
         Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
@@ -107,7 +95,8 @@ public final class Histories {
                 .orElseGet(() -> fetch(key, snapshotId));
     }
 
-    private List<ListedSnapshot> line(Key key, IdLine ids, History known, long first, long last) {
+    private List<ListedSnapshot> line(
+            Key key, IdLine ids, History known, long first, long last, List<Snapshot> atHand) {
         List<ListedSnapshot> line = new ArrayList<>();
         if (known.floor() <= first) {
             known.line().stream()
@@ -116,8 +105,7 @@ public final class Histories {
         }
         long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {
-            List<Snapshot> page =
-                    tables.snapshots(TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1));
+            List<Snapshot> page = page(key, next, last, atHand);
             if (page.isEmpty() || page.getFirst().getId() > last) {
                 return List.of(fetch(key, last));
             }
@@ -131,6 +119,13 @@ public final class Histories {
             dropWhatDoesNotFit(line);
         }
         return line;
+    }
+
+    private List<Snapshot> page(Key key, long next, long last, List<Snapshot> atHand) {
+        int start = Iterables.indexOf(atHand, snapshot -> snapshot.getId() == next);
+        return start >= 0
+                ? atHand.subList(start, atHand.size())
+                : tables.snapshots(TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1));
     }
 
     private void dropWhatDoesNotFit(List<ListedSnapshot> line) {

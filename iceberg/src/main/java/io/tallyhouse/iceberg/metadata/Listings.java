@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.metadata;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
 import java.util.List;
@@ -25,16 +26,31 @@ public final class Listings {
     }
 
     public Listing of(TableId table, TableDescription now) {
-        if (now.hasHeadSnapshot()) {
-            histories.extend(
-                    table, now.getDefinition(), TableVersion.of(now.getHead()).floor(), now.getHeadSnapshot());
-        }
-        return of(table, TableVersion.of(now.getHead()), now.getDefinition(), now.getWriterMarkersList());
+        return of(table, now, now.hasHeadSnapshot() ? List.of(now.getHeadSnapshot()) : List.of());
+    }
+
+    public Listing of(TableId table, Pins.Loaded loaded) {
+        TableEra era = TableEra.of(table, loaded.table().getDefinition());
+        loaded.parts().forEach(part -> parts.remember(era, part));
+        return of(table, loaded.table(), loaded.snapshots());
     }
 
     public Listing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
+        return of(table, version, definition, writerMarkers, List.of());
+    }
+
+    private Listing of(TableId table, TableDescription now, List<Snapshot> atHand) {
+        return of(table, TableVersion.of(now.getHead()), now.getDefinition(), now.getWriterMarkersList(), atHand);
+    }
+
+    private Listing of(
+            TableId table,
+            TableVersion version,
+            Definition definition,
+            List<Snapshot> writerMarkers,
+            List<Snapshot> atHand) {
         TableEra era = TableEra.of(table, definition);
-        Histories.History history = histories.of(table, version, definition);
+        Histories.History history = histories.of(table, version, definition, atHand);
         Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
         int hidden = addSchemas(era, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
         if (hidden > 0) {
@@ -42,7 +58,7 @@ public final class Listings {
                     version.snapshotId(),
                     version.definitionVersion(),
                     history.line().get(hidden).id());
-            history = histories.of(table, shorter, definition);
+            history = histories.of(table, shorter, definition, atHand);
         }
         addSchemas(era, history.tagged(), schemas, Long.MAX_VALUE);
         Mappings.Mapping mapping = mappings.of(table, definition, schemas);

@@ -28,6 +28,10 @@ public final class Parts {
                 .build();
     }
 
+    void remember(TableEra era, DefinitionPart part) {
+        cache.put(new Key(era, part.getKind(), part.getId()), part.getJson());
+    }
+
     /** Those of the ids that exist, in order. */
     public NavigableMap<Integer, String> get(TableEra era, DefinitionPart.Kind kind, Collection<Integer> ids) {
         NavigableMap<Integer, String> found = new TreeMap<>();
@@ -43,7 +47,7 @@ public final class Parts {
         // Schemas can be large, and a reply must fit in one message.
         for (List<Integer> batch : Lists.partition(missing, kind == DefinitionPart.Kind.SCHEMA ? 8 : 256)) {
             for (DefinitionPart part : tables.parts(era.table(), kind, batch)) {
-                cache.put(new Key(era, kind, part.getId()), part.getJson());
+                remember(era, part);
                 found.put(part.getId(), part.getJson());
             }
         }

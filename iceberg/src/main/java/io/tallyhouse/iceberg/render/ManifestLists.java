@@ -37,6 +37,9 @@ import org.apache.iceberg.ManifestFile;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
 public final class ManifestLists {
+    /** Until a table is rebuilt or has a column widened. */
+    public static final String FIRST_NOTE_NAME = "list";
+
     private static final int LARGE_RENDERINGS = 4;
     private static final int ANCHOR_DISTANCE = 16;
 
@@ -49,7 +52,7 @@ public final class ManifestLists {
     private final Tails tails;
     private final Cache<Series.Key, ManifestList> cache;
 
-    /** Those that engines' commits brought, whose lists the engines are about to read. */
+    /** Those that came with a load or a commit, whose lists an engine is about to read. */
     private final Cache<Series.Key, Rendering> notes =
             Caffeine.newBuilder().maximumSize(NOTES).build();
 
@@ -72,6 +75,18 @@ public final class ManifestLists {
 
     public ManifestList of(TableId table, Definition definition, long snapshotId) {
         return of(new Series(table, definition), snapshotId);
+    }
+
+    public static String noteName(TableId table, Definition definition) {
+        return new Series(table, definition).noteName();
+    }
+
+    /** Takes a note that the catalog has, so that reading its list need not ask for it. */
+    public void expect(TableId table, Definition definition, Rendering note) {
+        Series series = new Series(table, definition);
+        if (note.getName().equals(series.noteName())) {
+            notes.put(series.key(note.getSnapshotId()), note);
+        }
     }
 
     /** Empty unless the path names a manifest of a tail. */
@@ -118,8 +133,7 @@ public final class ManifestLists {
         CommitResult result = catalog.commits().commit(table, withNote.build());
         // If an earlier copy of the request landed, the snapshot has that copy's note.
         if (result.getKnownKeysCount() == 0) {
-            note.map(RenderingDraft::getRendering)
-                    .ifPresent(landed -> notes.put(series.key(landed.getSnapshotId()), landed));
+            note.ifPresent(landed -> expect(table.id(), head.definition(), landed.getRendering()));
         }
         return result;
     }

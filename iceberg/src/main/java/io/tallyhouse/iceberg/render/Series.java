@@ -17,7 +17,7 @@ record Series(TableId table, Definition definition, int edition) {
     /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own too. */
     String noteName() {
         long era = IdLine.of(definition).lastSkipped();
-        return "list" + (era == 0 ? "" : "-" + era) + (edition == 0 ? "" : "." + edition);
+        return ManifestLists.FIRST_NOTE_NAME + (era == 0 ? "" : "-" + era) + (edition == 0 ? "" : "." + edition);
     }
 
     Key key(long snapshotId) {

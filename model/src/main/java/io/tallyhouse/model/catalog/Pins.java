@@ -3,12 +3,25 @@ package io.tallyhouse.model.catalog;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Leases that keep one snapshot's files through expiry, compaction, rename and drop. An ended pin is {@code EXPIRED}. */
 public interface Pins {
     /** @param name empty once the table has been dropped */
     record Listed(TableId table, long number, TableName name, long snapshotId, long expiresAtMs) {}
+
+    /**
+     * A held table. Any of the rest may be missing, and is then read from {@link Tables}.
+     *
+     * @param snapshots consecutive ones
+     * @param rendering of a snapshot that was the head
+     */
+    record Loaded(
+            TableDescription table,
+            List<DefinitionPart> parts,
+            List<Snapshot> snapshots,
+            Optional<Rendering> rendering) {}
 
     /** The pins and holds of this table's tenant, by shard, table and number, from this one on. */
     List<Listed> list(TableId from, long fromNumber, int limit);
@@ -40,6 +53,9 @@ public interface Pins {
      * @return the table at the moment of the hold
      */
     TableDescription hold(TableRef table, OptionalLong snapshotId);
+
+    /** Holds the head, and in the same round trip brings what a node that knows this much would read next. */
+    Loaded load(TableRef table, KnownTable known);
 
     Duration holdDuration();
 

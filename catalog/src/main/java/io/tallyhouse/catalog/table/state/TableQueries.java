@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.catalog.table.proto.ColumnNames;
+import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -94,7 +95,7 @@ final class TableQueries {
                 yield first == null ? reply.setLandingStage(table.row.getLandingStage()) : reply.setResult(first);
             }
             case PIN -> reply.setPin(Leases.find(table, query.getPin()));
-            case HOLD -> Leases.isHeld(table, query.getHold()) ? reply.setDescription(describe(table)) : reply;
+            case HOLD -> held(table, query.getHold());
             case ALLOW_WRITES_MS ->
                 Sweeps.areWritesAllowed(table, query.getAllowWritesMs()) ? reply.setHead(table.row.getHead()) : reply;
             case UNKNOWN_PATHS ->
@@ -117,6 +118,17 @@ final class TableQueries {
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };
+    }
+
+    private static TableReply.Builder held(TableView table, HoldRequest hold) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        if (Leases.isHeld(table, hold)) {
+            reply.setDescription(describe(table));
+        }
+        if (hold.hasKnown()) {
+            News.add(table, hold.getKnown(), reply);
+        }
+        return reply;
     }
 
     private static List<DefinitionPart> parts(TableView table, TableQuery.Parts wanted) {
