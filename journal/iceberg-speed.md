@@ -55,7 +55,7 @@ The busiest threads were the JIT compiler's, even after 70 s. A short run charge
 
 ## Rendering with the commit
 
-A commit used to land, and then the load that answers it rendered the snapshot: three reads of the shard (the last rendering,
+[Tails](rendering.md#tails-a-list-that-is-never-stored) have since replaced this. A commit used to land, and then the load that answers it rendered the snapshot: three reads of the shard (the last rendering,
 the snapshot, its changes), a manifest's put, the list's put, and a log entry to record them, one after another.
 
 An engine's commit lands on one known head or not at all, so a small append's rows are known beforehand. The same renderer now
@@ -112,6 +112,34 @@ Earlier runs on an overloaded machine (load average 80 to 160) show only that it
 | before | 12 | 1,000 | 68, 166 / 260 | |
 | after | 24 | 10 | 66, 339 / 516 | |
 | after | 8 | 1,000 | 32, 230 / 343 | 33, 198 / 1,296 |
+
+## Counting calls
+
+With no hot spot left, the next step was to count what one append asks of other threads and nodes. The counts are from the code, and
+`RenderingCostTest` holds the last row to the calls that are really made. The client's own three uploads are not in them.
+
+| a Java client's load, append, load and read of the list | our puts | log entries | reads of the shard | other calls to the store |
+|---|---|---|---|---|
+| before | 2 | 2 | 6 | 9 |
+| tails, and the hold in the commit's entry | 2 in 17 | 1 | 7 | 7 |
+| the commit's result carries the table; a load's answer is used for 2 s; small files are fetched without a second check | 2 in 17 | 1 | 3 | 5 |
+
+- The shard checks the head and definition that a snapshot was prepared for, so a commit can start from what the last load saw. A wrong guess costs a second attempt.
+  A change without a snapshot must still ask, since one that changes nothing is never checked.
+- A hold lasts a twenty-fifth longer than promised, so the read of a list that was held two seconds ago need not hold it again. A load always asks.
+
+The benchmark's writers each keep one table warm, which hid the next cost. Real engines pick any of nine nodes and come back seconds later, so most loads
+are cold. Such a load read the hold, the snapshots, the schema, the specs and the sort order one after another, and the list's read then asked for its note.
+A load now says what the node knows, and the hold's answer brings the rest: one read for six.
+
+| not built | why |
+|---|---|
+| Our own Avro reader and writer | Iceberg's spend most of their time on schemas, for each file. But reading was 4% of the nodes' CPU and rendering 2.5%, on a busy machine and without the JIT compiler, and a second implementation of manifests is where wrong rows would come from. |
+| Making the new tail from the commit, to save its read of the rows | Other nodes make it from the rows, and the bytes must be equal. Two ways to make it could drift. |
+| Not holding the snapshot that a commit's reply shows | PyIceberg scans from that reply, hours later. |
+
+The machine was too busy to compare CPU: between our two runs the client's own cost halved with no change to it. **The aim of 3 ms is not shown, and is not
+likely** while the engine's three uploads count towards it. What is left is theirs, the checks that its list, manifest and data file are safely stored, and one log entry.
 
 ## What we got wrong
 

@@ -50,7 +50,44 @@ snapshot, definition version and floor, which is enough to render it hours later
 catalog's first record wins, so two nodes may race and ranged reads still see one object. `metadata-log` is derived from
 the times of snapshots and definitions, so a native commit does nothing for it.
 
+## Tails: a list that is never stored
+
+Every load of a new snapshot waited for two puts and a log entry, even if nobody read its list, and every engine's commit paid the puts too.
+A profile of the nodes under the stock client had no hot spot: our own Avro work was a fifteenth, and the rest was messages, syncs and waking
+threads. So the thing to cut was the number of remote calls, and the puts are the dearest.
+
+First, **a load renders nothing.** That saves the work only for loads whose list is not read, such as those that answer a commit. For the others
+it moves the wait to the read of the list, and `bench load` reports the two together. What follows removes most of that.
+
+| option | why not, or why |
+|---|---|
+| Make every list and manifest from the rows when it is read | A list states each manifest's exact length. A node would have to encode a million files, for 50 s, before it could serve one. |
+| A stored list and the files since, with no record of which list | Clients ask for the length and the bytes apart, perhaps of two nodes. Those must agree on the base, and the collector must know to keep it. |
+| Put a small list's bytes in its catalog row | The simplest. But it is several KB for each engine's commit, held for 25 hours, in the rows that every commit shares. |
+| Serve the engine's own files | See above, and it does nothing for native commits. |
+| **The catalog notes the base, and each node makes the rest from the rows** | The note is as small as before, and an engine's commit carries it. |
+
+A tail's manifest belongs to one list. It has all the files since the base, with only its own snapshot's marked as added, so no manifest in memory is
+shared between snapshots and none needs a life of its own. The price is that each snapshot encodes its whole tail. At 16 files, that is 8 entries on
+average, and two puts in 17 small commits. The bound was reasoned, and no other was measured. Merges of stored manifests are rarer by as much.
+
+No list of removals is read, since the catalog forgets those. If the base's count and the tail's add up to the snapshot's total, nothing of the base is gone.
+
+The same bytes on every node, hours apart, took these.
+
+- Avro's block marker is random, and is overwritten. Nothing is compressed, since machines' zlibs differ.
+- A manifest's header holds the table's schema, so a tail is rendered in its snapshot's own, and is used only where that is the present one at first.
+- Another release may encode differently, and a reader that trusts an old length could stop early without an error. A manifest's name has a hash of
+  its bytes, so that read gets 404.
+- A base that lists removed files is not continued. It would outlive its snapshot, with the ranges of partitions that were erased.
+
+`TailsTest` reads one tail from a new node after compaction, a widening, a new spec, dropped columns, expiry and the table's own drop.
+
+Larger commits, and snapshots that remove files, are still stored when their list is first read.
+
 ## Measurements
+
+These are from before tails.
 
 A million files of 10 columns, three nodes on one 32-core machine that other work kept at a load average of 50 to 190. Each
 is one run, and the tails are mostly that load.
