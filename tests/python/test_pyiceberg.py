@@ -156,7 +156,8 @@ def test_metadata_tables_count_native_files(table: NativeTable) -> None:
     inspect = table.load().inspect
 
     assert sorted(inspect.files()["file_path"].to_pylist()) == sorted(table.file_paths())
-    assert sum(inspect.manifests()["added_data_files_count"].to_pylist()) == 2
+    assert inspect.manifests()["added_data_files_count"].to_pylist() == [1]
+    assert inspect.manifests()["existing_data_files_count"].to_pylist() == [1]
     assert inspect.partitions()["record_count"].to_pylist() == [3]
 
 
