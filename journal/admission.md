@@ -1,5 +1,7 @@
 # Admission: limits and fair queues
 
+[Fair shares](fair-shares.md) later changed when defaults bind, the slots, and what nodes report.
+
 ## The problem
 
 Before this, the only thing between one tenant and the rest was a cap on request memory. Everything else was first come, first

@@ -1,5 +1,7 @@
 # Pacing bulk work
 
+The pacer starved honest work on idle nodes, and [fair shares](fair-shares.md) replaced it.
+
 ## The problem
 
 [Limits and fair queues](admission.md) had only been tried small, and there huge commits took other tenants' p99 from 42 to 352 ms.

@@ -27,8 +27,7 @@ final class Queues {
     private final FairQueue cores;
     private final FairQueue catalog;
     private final FairQueue store;
-    /** Calls that wait for a query use nothing meanwhile, so they must not hold the others' slots. */
-    private final FairQueue queries;
+    private final FairQueue waits;
 
     private final Map<Integer, FairQueue> shards = new ConcurrentHashMap<>();
     private final Map<String, FairQueue> byName;
@@ -53,8 +52,8 @@ final class Queues {
                 "this node's CPU", () -> shared ? coreSlots : Integer.MAX_VALUE, OWN_CORE_SLOTS, LEASE, nanoTime);
         this.catalog = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
         this.store = new FairQueue("the store", () -> Math.ceilDiv(slots, 2), 0, STORE_LEASE, nanoTime);
-        this.queries = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
-        this.byName = Map.of("cores", cores, "catalog", catalog, "store", store, "queries", queries);
+        this.waits = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
+        this.byName = Map.of("cores", cores, "catalog", catalog, "store", store, "waits", waits);
         byName.forEach((name, queue) -> {
             metrics.gauge("tallyhouse.admission.slots", Tags.of("queue", name), queue, FairQueue::heldSlots);
             metrics.gauge("tallyhouse.admission.waiting", Tags.of("queue", name), queue, FairQueue::waiting);
@@ -62,18 +61,16 @@ final class Queues {
         metrics.gauge("tallyhouse.admission.core.slots", this, queues -> queues.coreSlots);
     }
 
-    /** Null for work that mostly waits, for threads or workers that have fair queues of their own. */
     @Nullable
     FairQueue coresFor(Work work) {
-        return work == Work.INGEST || of(work) == queries ? null : cores;
+        return work.onlyWaits() ? null : cores;
     }
 
     FairQueue of(Work work) {
-        return switch (work) {
-            case STORE, INGEST, FILE, RESULT -> store;
-            case QUERY, QUERY_STATE -> queries;
-            default -> catalog;
-        };
+        if (work.onlyWaits()) {
+            return waits;
+        }
+        return work.limit() == Limit.BYTES ? store : catalog;
     }
 
     FairQueue ofShard(int shard) {

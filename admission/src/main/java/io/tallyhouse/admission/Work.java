@@ -53,6 +53,11 @@ public enum Work {
         return this == COMMIT && requestBytes > SMALL_COMMIT_BYTES ? LARGE_COMMIT : this;
     }
 
+    /** For encoders or SQL workers, which have fair queues of their own. So it must not hold slots that others need. */
+    boolean onlyWaits() {
+        return this == INGEST || this == QUERY || this == QUERY_STATE;
+    }
+
     boolean runsLong() {
         return this == LISTING || limit == Limit.LARGE_COMMITS;
     }
@@ -71,6 +76,9 @@ public enum Work {
 
     /** In slots, of which a small commit takes one. Its share is charged by these and by how long it really runs. */
     long weight(long requestBytes) {
+        if (onlyWaits()) {
+            return slots;
+        }
         return slots + requestBytes / (limit == Limit.BYTES ? COPIED_BYTES_PER_SLOT : PARSED_BYTES_PER_SLOT);
     }
 }

@@ -70,6 +70,15 @@ class FairQueuesTest {
     }
 
     @Test
+    void postsThatWaitForEncodersKeepNoUploadOrPostWaiting() {
+        TestNode node = TestNode.with(Map.of());
+        IntStream.range(0, 100).forEach(post -> node.admission().admit(1 + post % 4, Work.INGEST, 4 << 20));
+
+        assertThat(started(admit(node, 5, Work.STORE, 1))).isEqualTo(1);
+        assertThat(started(admit(node, 5, Work.INGEST, 1))).isEqualTo(1);
+    }
+
+    @Test
     void requestsThatAreStuckDoNotKeepTheirSlots() {
         TestNode node = TestNode.with(Map.of("admission.slots", "10"));
         List<Pass> stuck = admit(node, 1, Work.COMMIT, 10);

@@ -1,0 +1,72 @@
+# Sharing a node without guessing
+
+## The problem
+
+[The pacer](pacing.md) made `bench noisy` pass by giving DDL, listings and large commits 15% of a node whenever a second tenant committed, divided by
+the commits under way, and then by three. It never looked at the node. One tenant's 20 commits a second of 30 wide files went from 11 ms to 4.3 s, with 28%
+refused, while half the cores were idle. Heads, pins and loads had a queue whose slots were divided in the same way, down to 4.
+
+**Why create, rename and drop took 4 to 5 s.** We first suspected the 4 s deadline of a [name's reservation](names.md), since the number fits. But only a
+request that meets a lost step waits for that. The pacer explains it by arithmetic. On 8 cores, at its floor and with all three kinds waiting, DDL had
+0.15 × 8 / 10 / 3 = 0.04 cores, and it guessed 4 ms a request: ten a second. The `mixed` load sends each of nine nodes just that. So the queue grew to the
+pacer's patience of 5 s, and what passed that was refused.
+
+## Options
+
+They were weighed by reasoning and in the model below; only the last was built.
+
+| option | why not |
+|---|---|
+| Keep the pacer, with better estimates and a larger share | any fixed share is too small on an idle node and too large on a full one |
+| One fair queue for everything | beside a crowd of 300, the largest honest tenant is due 1/301 of the node, and most of its commits are refused |
+| A rate for each tenant, steered by the CPU | compaction, SQL and other programs can keep the CPU full for ever, and the rate would then fall without end. A number of slots paces itself |
+| Charge each request's measured CPU | a virtual thread has no CPU clock, and most of the work is on other threads and nodes |
+| Steer by small requests' latency | it needs a quiet value, which a busy cluster shows only if heavy work is stopped now and then to look |
+| **Slots whose number follows the measured CPU, a few more for each tenant, and a charge of slots times real time** | chosen |
+
+A slot is an eighth of a core, since a small request computes for about that much of its time. That and 8 KiB of body a slot are the only estimates left, and
+they decide only who goes next on a full node. A listing that scans much and returns little, or an engine's commit with huge manifests, pays for its time.
+
+The number of slots is multiplied ten times a second by the square of 85% over the measured use, and at most doubled. It never falls below four cores' worth,
+which makes a false "full" cheap. With nobody waiting it rests at one long request a core, so that a flood does not start with hundreds.
+
+The JDK's figure for the machine's load ignores `taskset`, so the meter reads the allowed cores' idle time from `/proc/stat`. The process's own time covers a quota.
+
+## What the model found
+
+`SharedCoresTest` runs the real queues on a model of eight cores, with a manual clock. Five of its first 24 checks, the old ones included, failed.
+
+- **A tenant's own 64 slots were the whole node.** A flood of small commits got 5.3 times the CPU of a flood of large ones. Own slots are now 64 only until the
+  tenant has had requests waiting for 100 ms, then 16, and a tenant with requests waiting pays for them. That gave 2.8.
+- **A core was 16 slots for a large commit and 8 for a listing.** A light tenant's commits then counted as heavier than a crowd's listings, and waited 5 s. With one
+  figure for both, the two floods came within a factor of two.
+- **Waiting was charged as use.** When a crowd began, its members paid for their time in the second queue, some ten times more than others, and those were refused. Time now counts
+  from the real start. A request that has waited 5 s starts in its tenant's own slots if they are free, so a client with one request at a time is slowed and never refused there.
+- **A patience of 1 s at the cores made refusals slow,** which the old test of overload caught. All queues now have the same rules.
+
+One failure we could not mend. A tenant that uses 85% of what each of a crowd gets is slow to recover from the crowd's start, when everything runs long and is charged so:
+its commits waited up to 3.7 s. The test's light tenant now uses a third. And beside a crowd, a large honest tenant's long requests get one member's share, as they must.
+
+## Default limits
+
+A default rate used to bind whenever another tenant committed, which also refuses on an idle node. Removing the defaults would have been cleanest, but `usage` returns
+them, and the slowdown for a backlog divides them. They now bind only a tenant that the queues have held back for a second.
+
+## Encoders
+
+Sixteen threads served posts in order, and a post that outgrew 16 MiB waited for the one large allowance on its thread. So backfills held every thread while one worked.
+Such a task now ends, and starts again when its tenant's turn for the allowance comes. That wastes up to 16 MiB of parsing, before anything is stored; if the allowance is free, nothing.
+Fair order alone would still make a small post wait for a task of seconds, so a quarter of the threads are only for tenants that have none.
+
+Posts also held up to 8 of the store's slots each while they waited, so 32 backfills kept uploads waiting. They now wait with the queries.
+
+## Reports between nodes
+
+Every node told every other about every tenant with a connection, four times a second: by arithmetic 128,000 entries a second for each of nine nodes with 4,000 tenants.
+One owner for each tenant would cut that ninefold, but needs a failover, and a way to tell all nodes of a debt. Nearly all of those tenants are nowhere near a limit, though.
+A report now has those that have used a fiftieth of one, and 256 of the rest in turn, which is a sixteenth. It still grows with the number of nodes.
+
+## Recent refusals
+
+Sending them with the reports would cost most in an overload, when thousands of tenants are refused. So each node keeps its own, and `usage` asks the others. A plain ring would
+hold only the latest flood, so repeats share an entry, and the commonest status makes room. Ids are random, since a counter would show a tenant how busy the others are.
