@@ -58,6 +58,10 @@ Sixteen threads served posts in order, and a post that outgrew 16 MiB waited for
 Such a task now ends, and starts again when its tenant's turn for the allowance comes. That wastes up to 16 MiB of parsing, before anything is stored; if the allowance is free, nothing.
 Fair order alone would still make a small post wait for a task of seconds, so a quarter of the threads are only for tenants that have none.
 
+A first run on a starved machine showed what that left out: a dozen backfills still computed at once, outside any queue, on a node with no core to spare. A task that
+has proved long now takes a turn at the cores for each file. The same run showed that an idle tenant's head start, a tenth of a second of one core, is less than one
+request on a slow machine. Making it grow with the usual request's time failed in the model: a crowd slows the node, which gives each member more credit, which slows the node.
+
 Posts also held up to 8 of the store's slots each while they waited, so 32 backfills kept uploads waiting. They now wait with the queries.
 
 ## Reports between nodes

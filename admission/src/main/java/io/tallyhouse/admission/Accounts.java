@@ -76,6 +76,10 @@ public final class Accounts {
         }
     }
 
+    void sawActive(int tenant) {
+        active.saw(tenant, nowNanos());
+    }
+
     boolean severalAreActive() {
         return active.areSeveral(nanoTime.getAsLong());
     }

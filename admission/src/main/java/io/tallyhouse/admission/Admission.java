@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Decides, for every port of a node, whether a tenant's request runs now, waits or is refused. No method blocks or
- * talks to another node. Time passes in it only while a {@link Pulse} runs.
+ * Decides, for every port of a node, whether a tenant's request runs now, waits or is refused. It talks to no other
+ * node, and blocks only where it says so. Time passes in it only while a {@link Pulse} runs.
  */
 public final class Admission {
     /** Requests with no tenant yet share this many places in a queue, so that one in a loop delays few others. */
@@ -83,6 +83,25 @@ public final class Admission {
         }
         account.checkAndSpend(work.limit(), work.cost(requestBytes), nanoTime.getAsLong());
         return new QueuedPass(tenant, account, work, requestBytes, queues, nanoTime);
+    }
+
+    /** Runs one step of a long job that has been accepted, when its tenant's turn at the cores comes. It blocks. */
+    public void runInTurn(int tenant, Runnable step) {
+        if (!enabled) {
+            step.run();
+            return;
+        }
+        accounts.sawActive(tenant);
+        Turn turn;
+        do {
+            turn = new Turn(tenant, Turn.SLOTS_PER_CORE, false);
+            queues.cores().enter(turn, false);
+        } while (turn.granted.handle((_, refusal) -> refusal != null).join());
+        try {
+            step.run();
+        } finally {
+            queues.cores().leave(turn, Pass.Outcome.DONE);
+        }
     }
 
     /** @param fingerprint the same for a request that is sent again */

@@ -30,7 +30,7 @@ final class QueuedPass implements Pass {
         this.account = account;
         this.work = work;
         this.nanoTime = nanoTime;
-        this.cores = queues.coresFor(work);
+        this.cores = work.onlyWaits() ? null : queues.cores();
         this.queue = queues.of(work);
         this.atCores = new Turn(caller, work.weight(bytes), work == Work.COMMIT);
         this.inQueue = new Turn(caller, atCores.weight, atCores.hurried);

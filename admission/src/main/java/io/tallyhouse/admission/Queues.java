@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's fair queues. Requests to both ports first share the cores, in slots whose number follows how busy those are.
@@ -61,9 +60,8 @@ final class Queues {
         metrics.gauge("tallyhouse.admission.core.slots", this, queues -> queues.coreSlots);
     }
 
-    @Nullable
-    FairQueue coresFor(Work work) {
-        return work.onlyWaits() ? null : cores;
+    FairQueue cores() {
+        return cores;
     }
 
     FairQueue of(Work work) {

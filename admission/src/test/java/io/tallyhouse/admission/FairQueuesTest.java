@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.admission.Simulation.Tally;
 import io.tallyhouse.replication.Groups;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,28 @@ class FairQueuesTest {
 
         assertThat(started(admit(node, 5, Work.STORE, 1))).isEqualTo(1);
         assertThat(started(admit(node, 5, Work.INGEST, 1))).isEqualTo(1);
+    }
+
+    @Test
+    void aStepOfAnAcceptedJobWaitsOnAFullNodeAndIsNeverRefused() {
+        TestNode node = TestNode.with(Map.of());
+        node.run(2, Work.READ, 0, 1);
+        node.advanceMs(200);
+        node.run(1, Work.READ, 0, 1);
+        node.advanceMs(200);
+        List<Pass> flood = admit(node, 1, Work.LISTING, 100);
+
+        CompletableFuture<Void> step =
+                CompletableFuture.runAsync(() -> node.admission().runInTurn(1, () -> {}), Thread::startVirtualThread);
+
+        await().during(Duration.ofMillis(100)).until(() -> !step.isDone());
+        await().pollInterval(Duration.ofMillis(1)).until(() -> {
+            node.run(2, Work.READ, 0, 1);
+            node.advanceMs(500);
+            return step.isDone();
+        });
+        assertThat(step).isCompleted();
+        assertThat(started(flood)).isEqualTo(100);
     }
 
     @Test

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -82,6 +83,9 @@ final class NoisyBench extends Benchmark {
             WriterReport.line(out, "timed", whole.timed());
             windows.forEach(window -> window.print(out, windows.getFirst()));
             out.println();
+            Stream.of(whole.writers().misses(), whole.otherMisses())
+                    .forEach(misses -> misses.forEach((kind, trouble) -> WriterReport.line(
+                            out, "missed", "%d x %s %s".formatted(trouble.count(), kind, trouble.example()))));
             WriterReport.line(out, "sent late by", whole.writers().generatorLateness());
             WriterReport.line(out, "target", withinTarget ? "met in every window" : "MISSED");
             WriterReport.line(out, "check", whole.check());

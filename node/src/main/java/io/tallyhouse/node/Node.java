@@ -189,7 +189,8 @@ final class Node implements AutoCloseable {
                 settings,
                 clock.checked(),
                 metrics));
-        Ingest ingest = own(new Ingest(catalog, objects, Admission::runOnBehalfOf, settings, metrics));
+        Ingest ingest =
+                own(new Ingest(catalog, objects, Admission::runOnBehalfOf, admission::runInTurn, settings, metrics));
         Queries queries = new Queries(new QueryLedger(groups), objects, clock, settings);
         NodeQueries sql = own(new NodeQueries(config, security, clock));
         own(cluster.attach(new NodeParts(store, shards, queries::runningHere, metrics, config)));

@@ -74,7 +74,8 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
         SnapshotDraft.Builder append = SnapshotDraft.newBuilder();
         TableLayout next =
                 new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
-        partitions.forEach((partition, rows) -> append.addAdd(writeFile(store, table, next, partition, rows)));
+        partitions.forEach(
+                (partition, rows) -> memory.step(() -> append.addAdd(writeFile(store, table, next, partition, rows))));
         Commit.Builder commit = Commit.newBuilder()
                 .addSnapshots(append)
                 .setSchemaId(layout.definition().getCurrentSchemaId());

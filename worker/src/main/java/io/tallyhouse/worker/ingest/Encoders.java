@@ -6,6 +6,7 @@ import io.tallyhouse.model.Scheduling;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -15,8 +16,10 @@ import java.util.function.Function;
 final class Encoders implements AutoCloseable {
     private static final long SMALL_BYTES = 16 << 20;
     private static final long LARGE_BYTES = 256 << 20;
+    private static final int FREE_STEPS = 4;
 
     private final ExecutorService threads;
+    private final BiConsumer<Integer, Runnable> inTurn;
     private final Places small;
     private final Places large = new Places(1);
 
@@ -33,6 +36,7 @@ final class Encoders implements AutoCloseable {
         private Places places;
         private long usedBytes;
         private long postBytes;
+        private int steps;
 
         private Allowance(int tenant, Places places) {
             this.tenant = tenant;
@@ -42,6 +46,15 @@ final class Encoders implements AutoCloseable {
         /** Whether the task should take no further post. */
         boolean isSpent() {
             return usedBytes > SMALL_BYTES / 2;
+        }
+
+        /** A task starts at once. When it has proved long, each further step waits for its tenant's turn at the cores. */
+        void step(Runnable work) {
+            if (steps++ < FREE_STEPS && places == small) {
+                work.run();
+            } else {
+                inTurn.accept(tenant, work);
+            }
         }
 
         void beginPost() {
@@ -65,7 +78,14 @@ final class Encoders implements AutoCloseable {
         }
     }
 
+    /** For tasks that are not made of steps. */
     Encoders(int count) {
+        this(count, (_, step) -> step.run());
+    }
+
+    /** One more task than {@code count} may run, in the large allowance. */
+    Encoders(int count, BiConsumer<Integer, Runnable> inTurn) {
+        this.inTurn = inTurn;
         threads = Executors.newFixedThreadPool(
                 count + 1,
                 Scheduling.PATIENT.threads(

@@ -41,16 +41,20 @@ public final class Ingest implements EventSink, AutoCloseable {
     private final Counter committedEvents;
     private final Counter committedBatches;
 
-    /** @param asTenant runs work so that it takes that tenant's turn at the shards, and not maintenance's */
+    /**
+     * @param asTenant runs work so that it takes that tenant's turn at the shards, and not maintenance's
+     * @param inTurn runs a step of long work when the tenant's turn at the cores comes
+     */
     public Ingest(
             Catalog catalog,
             ObjectStore store,
             BiConsumer<Integer, Runnable> asTenant,
+            BiConsumer<Integer, Runnable> inTurn,
             Settings settings,
             MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
-        encoders = new Encoders(settings.get(IngestSettings.THREADS));
+        encoders = new Encoders(settings.get(IngestSettings.THREADS), inTurn);
         committedEvents = metrics.counter("tallyhouse.ingest.events");
         committedBatches = metrics.counter("tallyhouse.ingest.batches");
         lanes = new Lanes(

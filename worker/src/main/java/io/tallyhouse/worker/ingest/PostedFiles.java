@@ -45,7 +45,7 @@ final class PostedFiles implements AutoCloseable {
             .build();
     private final Encoders checkers = new Encoders(CHECKING_THREADS);
     private final Encoders rewriters = new Encoders(REWRITING_THREADS);
-    private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS);
+    private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS + 1);
     private final Supplier<HeldGroups> heldHere;
     private final Counter kept;
     private final Counter rewritten;

@@ -43,6 +43,26 @@ class EncodersTest {
     }
 
     @Test
+    void onlyATaskOfManyStepsWaitsForTurnsAtTheCores() {
+        List<Integer> turns = new ArrayList<>();
+        AtomicInteger done = new AtomicInteger();
+        try (Encoders encoders = new Encoders(1, (tenant, step) -> {
+            turns.add(tenant);
+            step.run();
+        })) {
+            for (int steps : List.of(4, 7)) {
+                encoders.run(steps, memory -> {
+                    IntStream.range(0, steps).forEach(_ -> memory.step(done::incrementAndGet));
+                    return steps;
+                });
+            }
+        }
+
+        assertThat(turns).containsExactly(7, 7, 7);
+        assertThat(done).hasValue(11);
+    }
+
+    @Test
     void tenantsTakeTurnsHoweverManyTasksEachHas() {
         Places places = new Places(1);
         List<Integer> order = new ArrayList<>();

@@ -48,6 +48,7 @@ final class Sender implements AutoCloseable {
                 watched,
                 warehouse.store,
                 (_, work) -> work.run(),
+                (_, work) -> work.run(),
                 new Settings(Map.of("ingest.batch-ms", "1")),
                 new SimpleMeterRegistry());
     }
