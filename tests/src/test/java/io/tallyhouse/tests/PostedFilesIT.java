@@ -188,6 +188,22 @@ class PostedFilesIT {
     }
 
     @Test
+    void filesThatEachNeedTheLargeAllowanceLandWhenPostedTogether() throws Exception {
+        Table table = Events.create(tenant, "t");
+        byte[] file = duck("SELECT range AS id, 'x' AS name FROM range(400000)", "");
+        Callable<HttpResponse<String>> send = () -> post(
+                CLUSTER.nodes().getFirst(), "t/files", file, UUID.randomUUID().toString());
+
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<HttpResponse<String>> reply : threads.invokeAll(List.of(send, send, send))) {
+                assertThat(reply.get().statusCode()).as(reply.get().body()).isEqualTo(200);
+            }
+        }
+
+        assertThat(table.head().totalRecords()).isEqualTo(1_200_000);
+    }
+
+    @Test
     void aResendGetsTheFirstAnswerThroughAnyNodeWhateverHasChanged() throws Exception {
         Table table = Events.create(tenant, "t");
         String route = "t/files?table-uuid=" + table.uuid();

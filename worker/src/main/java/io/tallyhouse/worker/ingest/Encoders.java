@@ -3,6 +3,7 @@ package io.tallyhouse.worker.ingest;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Scheduling;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,13 +24,6 @@ final class Encoders implements AutoCloseable {
     private final Places small;
     private final Places large = new Places(1);
 
-    /** Ends a task that would otherwise wait for the large allowance in a place that a small one could use. */
-    private static final class Outgrown extends RuntimeException {
-        Outgrown() {
-            super(null, null, false, false);
-        }
-    }
-
     /** Counts the memory of one task's rows. */
     final class Allowance {
         private final int tenant;
@@ -37,6 +31,7 @@ final class Encoders implements AutoCloseable {
         private long usedBytes;
         private long postBytes;
         private int steps;
+        private boolean outgrown;
 
         private Allowance(int tenant, Places places) {
             this.tenant = tenant;
@@ -70,7 +65,9 @@ final class Encoders implements AutoCloseable {
             }
             if (usedBytes > SMALL_BYTES && places == small) {
                 if (!large.tryTake(tenant)) {
-                    throw new Outgrown();
+                    // Waiting here would keep a place that a small task could use.
+                    outgrown = true;
+                    throw new CancellationException("the task must begin again in the large allowance");
                 }
                 small.giveBack(tenant);
                 places = large;
@@ -95,9 +92,14 @@ final class Encoders implements AutoCloseable {
 
     /** The task may be begun twice, so it must make all its rows before it stores any, and let go of them before it returns. */
     <T> T run(int tenant, Function<Allowance, T> task) {
+        Allowance first = new Allowance(tenant, small);
         try {
-            return run(new Allowance(tenant, small), task);
-        } catch (Outgrown _) {
+            return run(first, task);
+        } catch (RuntimeException failure) {
+            // The task may have turned the cancellation into any other failure.
+            if (!first.outgrown) {
+                throw failure;
+            }
             return run(new Allowance(tenant, large), task);
         }
     }
