@@ -63,7 +63,9 @@ final class Timers {
             return;
         }
         table.row.clearNextTimerMs();
-        for (Row timer : table.take(table.key(RowKind.TIMER), budget.left() + 1)) {
+        // Before the first timer lie the tombstones of all that have fired. The time 0 is noted as 1.
+        byte[] from = table.key(RowKind.TIMER).addLong(nextMs - 1).bytes();
+        for (Row timer : table.take(from, table.key(RowKind.TIMER).end(), budget.left() + 1)) {
             if (timer.number() >= table.now.logTimeMs() || budget.isSpent()) {
                 expect(table, timer.number());
                 return;
