@@ -43,19 +43,14 @@ final class ChoreLoop implements AutoCloseable {
         boolean run(List<TableId> tables);
     }
 
-    /**
-     * @param slots how many turns run at once
-     * @param reserve how many more are claimed with them and wait for a slot, so that they share the claim's cost
-     */
-    record Plan(
-            Chore chore, Job job, int tablesPerTurn, int slots, int reserve, Duration lease, Thread.Builder threads) {}
+    /** @param slots how many turns run at once */
+    record Plan(Chore chore, Job job, int tablesPerTurn, int slots, Duration lease, Thread.Builder threads) {}
 
     private final Plan plan;
     private final Upkeep upkeep;
     private final MeterRegistry metrics;
     private final String name;
     private final ExecutorService threads;
-    private final Queue<List<TableId>> waiting = new ConcurrentLinkedQueue<>();
     private final Semaphore freeSlots;
     private final BlockingQueue<Integer> shardsToAsk = new LinkedBlockingQueue<>();
     private final Map<Integer, Long> restUntilNanos = new HashMap<>();
@@ -112,28 +107,13 @@ final class ChoreLoop implements AutoCloseable {
     private void serve(int shard) throws InterruptedException {
         freeSlots.acquire();
         int slots = 1 + freeSlots.drainPermits();
-        int room = (slots + plan.reserve()) * plan.tablesPerTurn();
+        int room = slots * plan.tablesPerTurn();
         List<TableId> tables = claim(shard, room);
         List<List<TableId>> turns = Lists.partition(tables, plan.tablesPerTurn());
-        waiting.addAll(turns);
-        int used = Math.min(slots, turns.size());
-        freeSlots.release(slots - used);
-        for (int slot = 0; slot < used; slot++) {
-            threads.execute(this::work);
-        }
+        freeSlots.release(slots - turns.size());
+        turns.forEach(turn -> threads.execute(() -> run(turn)));
         if (tables.size() == room) {
             ask(shard);
-        }
-    }
-
-    /** A slot is free only once no turn waits, so no more than one claim's do. */
-    private void work() {
-        try {
-            for (List<TableId> turn = waiting.poll(); turn != null && !threads.isShutdown(); turn = waiting.poll()) {
-                run(turn);
-            }
-        } finally {
-            freeSlots.release();
         }
     }
 
@@ -188,6 +168,7 @@ final class ChoreLoop implements AutoCloseable {
             LOG.error("Cannot {} table {}", name, tables, problem);
         } finally {
             started.stop(metrics.timer("tallyhouse.maintenance.turns", "chore", name, "outcome", outcome));
+            freeSlots.release();
         }
     }
 }

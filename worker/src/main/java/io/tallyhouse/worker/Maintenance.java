@@ -31,8 +31,8 @@ public final class Maintenance implements AutoCloseable {
     /** A sweep lists a whole table, which can take minutes. */
     private static final int LEASES_PER_SWEEP = 5;
 
-    /** Of the tables that are not crowded. Their turns are short, or end after a few seconds, well within a lease. */
-    private static final int COMPACTIONS_IN_RESERVE = 4;
+    /** Of the tables that are not crowded, and so can wait for each other. */
+    private static final int TABLES_COMPACTED_IN_A_TURN = 8;
 
     private final Map<Chore, ChoreLoop> loops;
     private final ReaderProcesses readers;
@@ -57,7 +57,6 @@ public final class Maintenance implements AutoCloseable {
             sweeper.sweep(tables.getFirst());
             return false;
         };
-        ChoreLoop.Job compact = tables -> compactor.compact(tables.getFirst());
 
         Duration sweepLease = lease.multipliedBy(LEASES_PER_SWEEP);
         // Virtual threads are not pre-empted, so a long merge on one would hold up the commits queued behind it.
@@ -68,12 +67,11 @@ public final class Maintenance implements AutoCloseable {
                                 collector::collect,
                                 Collector.TABLES_PER_TURN,
                                 COLLECTIONS_AT_ONCE,
-                                0,
                                 lease,
                                 Thread.ofVirtual()),
-                        new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, 0, sweepLease, Thread.ofVirtual()),
-                        new Plan(Chore.COMPACT, compact, 1, otherThreads, COMPACTIONS_IN_RESERVE, lease, merging.get()),
-                        new Plan(Chore.COMPACT_CROWDED, compact, 1, crowdedThreads, 0, lease, merging.get()))
+                        new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, sweepLease, Thread.ofVirtual()),
+                        new Plan(Chore.COMPACT, compactor::compact, TABLES_COMPACTED_IN_A_TURN, otherThreads, lease, merging.get()),
+                        new Plan(Chore.COMPACT_CROWDED, compactor::compact, 1, crowdedThreads, lease, merging.get()))
                 .collect(Collectors.toMap(Plan::chore, plan -> ChoreLoop.start(plan, catalog.upkeep(), metrics)));
         requireNonNull(loops.get(Chore.COMPACT)).runAside(() -> Rehearsal.run(readers));
         return new Maintenance(loops, readers);

@@ -66,7 +66,7 @@ public final class TestWorker {
                 case COLLECT ->
                     Lists.partition(tables, Collector.TABLES_PER_TURN).forEach(collector::collect);
                 case SWEEP -> tables.forEach(sweeper::sweep);
-                case COMPACT, COMPACT_CROWDED -> tables.forEach(compactor::compact);
+                case COMPACT, COMPACT_CROWDED -> Lists.partition(tables, 3).forEach(compactor::compact);
             }
         }
         return any;

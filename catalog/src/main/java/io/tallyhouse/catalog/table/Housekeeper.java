@@ -25,12 +25,16 @@ import org.slf4j.LoggerFactory;
 public final class Housekeeper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
 
+    /** A shard that has not changed since its last survey is left alone for this many, unless work falls due. */
+    private static final int CALM_PERIODS = 4;
+
     private final TableShards shards;
     private final Groups groups;
     private final Pace pace;
     private final int stepRows;
     private final Duration surveyPeriod;
     private final Map<Integer, Survey> surveys = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> calmUntilNanos = new ConcurrentHashMap<>();
     private final Set<Integer> surveying = ConcurrentHashMap.newKeySet();
     private final Set<Integer> tidying = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
@@ -72,7 +76,9 @@ public final class Housekeeper implements AutoCloseable {
                 surveys.keySet().retainAll(led);
                 Duration gap = surveyPeriod.dividedBy(led.size() + 1L);
                 for (int shard : led) {
-                    begin(surveying, shard, () -> survey(shard));
+                    if (!isCalm(shard)) {
+                        begin(surveying, shard, () -> survey(shard));
+                    }
                     Thread.sleep(gap);
                 }
                 Thread.sleep(gap);
@@ -82,9 +88,19 @@ public final class Housekeeper implements AutoCloseable {
         }
     }
 
+    private boolean isCalm(int shard) {
+        Long untilNanos = calmUntilNanos.get(shard);
+        return untilNanos != null && System.nanoTime() - untilNanos < 0;
+    }
+
     private void survey(int shard) {
         Survey survey = shards.survey(shard);
-        surveys.put(shard, survey);
+        Survey before = surveys.put(shard, survey);
+        if (before != null && before.getCensus().equals(survey.getCensus())) {
+            Duration calm = Comparators.min(
+                    Duration.ofMillis(survey.getCalmForMs()), surveyPeriod.multipliedBy(CALM_PERIODS));
+            calmUntilNanos.put(shard, System.nanoTime() + calm.toNanos());
+        }
         if (survey.getBacklogsList().stream().anyMatch(due -> due.getQueue() == Queue.TIDY && due.getTables() > 0)) {
             begin(tidying, shard, () -> tidy(shard));
         }

@@ -1,5 +1,9 @@
 package io.tallyhouse.catalog.table;
 
+import java.util.ArrayList;
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.catalog.table.state.Refusals;
 import static io.tallyhouse.catalog.table.ShardClient.command;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
@@ -134,10 +138,7 @@ final class ShardUpkeep implements Upkeep {
 
     @Override
     public void forget(List<Doomed> deleted, boolean last) {
-        shards.execute(command(wholeShard(deleted.getFirst().table().shard()))
-                .setForgetInTables(TableCommand.ForgetInTables.newBuilder()
-                        .addAllTables(deleted.stream().map(ShardUpkeep::encode).toList())
-                        .setLast(last)));
+        executeAll(Lists.transform(deleted, table -> forgetting(table, last)));
     }
 
     @Override
@@ -164,21 +165,47 @@ final class ShardUpkeep implements Upkeep {
     }
 
     @Override
-    public CompactionStart beginCompaction(TableId table, Duration pinLease) {
-        TableReply reply = shards.execute(command(target(table))
-                .setBeginCompaction(TableCommand.TakePin.newBuilder()
-                        .setLeaseMs(pinLease.toMillis())
-                        .setLifeMs(longestPin.toMillis())));
-        return new CompactionStart(reply.getHead(), reply.hasPin() ? Optional.of(reply.getPin()) : Optional.empty());
+    public List<CompactionStart> beginCompaction(List<TableId> tables, Duration pinLease) {
+        TableCommand.TakePin pin = TableCommand.TakePin.newBuilder()
+                .setLeaseMs(pinLease.toMillis())
+                .setLifeMs(longestPin.toMillis())
+                .build();
+        List<TableReply> replies =
+                executeAll(Lists.transform(tables, table -> command(target(table)).setBeginCompaction(pin)));
+        List<CompactionStart> starts = new ArrayList<>();
+        Streams.forEachPair(tables.stream(), replies.stream(), (table, reply) -> {
+            if (reply.hasHead()) {
+                starts.add(new CompactionStart(
+                        table, reply.getHead(), reply.hasPin() ? Optional.of(reply.getPin()) : Optional.empty()));
+            }
+        });
+        return starts;
     }
 
     @Override
-    public void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {
+    public void finishCompaction(List<CompactionEnd> ends) {
+        executeAll(Lists.transform(ends, ShardUpkeep::finishing));
+    }
+
+    /** In one entry of the log. A table that is gone does not make the others fail. */
+    private List<TableReply> executeAll(List<TableCommand.Builder> commands) {
+        TableCommand.Several.Builder several = TableCommand.Several.newBuilder();
+        commands.forEach(several::addCommands);
+        List<TableReply> replies = shards.execute(
+                        command(wholeShard(several.getCommands(0).getTarget().getShard())).setSeveral(several))
+                .getRepliesList();
+        replies.stream()
+                .filter(reply -> !reply.getRefusal().getFailure().equals(Failure.NO_SUCH_TABLE.name()))
+                .forEach(Refusals::unlessRefused);
+        return replies;
+    }
+
+    private static TableCommand.Builder finishing(CompactionEnd end) {
         TableCommand.FinishCompaction.Builder finish =
-                TableCommand.FinishCompaction.newBuilder().setThroughSnapshot(throughSnapshot);
-        again.ifPresent(wait -> finish.setAgainMs(wait.toMillis()));
-        pin.ifPresent(finish::setPin);
-        shards.execute(command(target(table)).setFinishCompaction(finish));
+                TableCommand.FinishCompaction.newBuilder().setThroughSnapshot(end.throughSnapshot());
+        end.again().ifPresent(wait -> finish.setAgainMs(wait.toMillis()));
+        end.pin().ifPresent(finish::setPin);
+        return command(target(end.table())).setFinishCompaction(finish);
     }
 
     private static Doomed decode(TableObjects doomed) {
@@ -192,14 +219,14 @@ final class ShardUpkeep implements Upkeep {
                         .toList());
     }
 
-    private static TableObjects encode(Doomed deleted) {
-        TableObjects.Builder table = TableObjects.newBuilder().setTable(target(deleted.table()));
+    private static TableCommand.Builder forgetting(Doomed deleted, boolean last) {
+        TableCommand.Forget.Builder forget = TableCommand.Forget.newBuilder().setLast(last);
         for (ObjectVersion object : deleted.objects()) {
-            table.addObjects(ObjectWrite.newBuilder()
+            forget.addObjects(ObjectWrite.newBuilder()
                     .setPath(TablePaths.pathOfKey(object.key()))
                     .setWriteId(object.writeId()));
         }
-        return table.build();
+        return command(target(deleted.table())).setForget(forget);
     }
 
     private List<Target> due(int shard, Queue queue, int limit) {

@@ -9,7 +9,8 @@ import java.util.OptionalLong;
 
 /**
  * The catalog's side of the chores that need the object store. Every step is safe to repeat, to run late, and to run
- * on two workers at once. A table that is gone gives {@code NO_SUCH_TABLE}.
+ * on two workers at once. A call for several tables takes one or more of one shard, and leaves out those that are gone;
+ * a step of a sweep gives {@code NO_SUCH_TABLE}.
  */
 public interface Upkeep {
     enum Chore {
@@ -39,7 +40,14 @@ public interface Upkeep {
      * @param pin on the head, with writes allowed for as long. Empty if the table is not live, has compaction turned off,
      *     or has not changed since its last turn
      */
-    record CompactionStart(Head head, Optional<Pin> pin) {}
+    record CompactionStart(TableId table, Head head, Optional<Pin> pin) {}
+
+    /**
+     * @param throughSnapshot becomes {@code Head.compacted_through}
+     * @param again the chore is next due after this, or when enough files arrive
+     * @param pin is released
+     */
+    record CompactionEnd(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {}
 
     interface DueListener {
         /**
@@ -59,7 +67,6 @@ public interface Upkeep {
      */
     void onDue(DueListener listener);
 
-    /** For tables of one shard. Those that are gone are left out. */
     List<Doomed> doomed(List<TableId> tables, int limitEach);
 
     default List<ObjectVersion> doomed(TableId table, int limit) {
@@ -69,7 +76,7 @@ public interface Upkeep {
     }
 
     /**
-     * Drops the rows of deleted objects, for tables of one shard, in one step that commits wait behind. A table's chore
+     * Drops the rows of deleted objects, in one step that commits wait behind. A table's chore
      * ends if no more are doomed; after a turn's {@code last} call it is otherwise due again.
      */
     void forget(List<Doomed> deleted, boolean last);
@@ -85,12 +92,7 @@ public interface Upkeep {
 
     void finishSweep(TableId table, Fence fence);
 
-    CompactionStart beginCompaction(TableId table, Duration pinLease);
+    List<CompactionStart> beginCompaction(List<TableId> tables, Duration pinLease);
 
-    /**
-     * Sets {@code Head.compacted_through}. The chore is next due after {@code again}, or when enough files arrive.
-     *
-     * @param pin is released, which spares the turn an entry in the log
-     */
-    void finishCompaction(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin);
+    void finishCompaction(List<CompactionEnd> ends);
 }

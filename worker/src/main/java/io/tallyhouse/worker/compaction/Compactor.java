@@ -1,5 +1,10 @@
 package io.tallyhouse.worker.compaction;
 
+import java.util.List;
+import java.util.ArrayList;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.Upkeep.CompactionEnd;
+import io.tallyhouse.model.catalog.Upkeep.CompactionStart;
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
@@ -44,6 +49,8 @@ public final class Compactor {
 
     private static final Duration AFTER_CONFLICT = Duration.ofSeconds(2);
 
+    private static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
+
     private record Progress(long throughSnapshot, Outcome outcome, OptionalLong pin) {}
 
     private final Job.Context context;
@@ -68,13 +75,48 @@ public final class Compactor {
         this.erasure = new Erasure(settings.get(WorkerSettings.ERASE), clock);
     }
 
-    /** Returns whether the table is due again at once. */
-    public boolean compact(TableId table) {
+    public void compact(TableId table) {
+        var _ = compact(List.of(table));
+    }
+
+    /**
+     * Gives tables of one shard their turns, one after another, between two commands that they share. Those that it
+     * has not reached within a turn's time go back to the queue. Returns whether any is due again at once.
+     */
+    public boolean compact(List<TableId> tables) {
         Instant askedAt = context.clock().instant();
-        Upkeep.CompactionStart start = catalog.upkeep().beginCompaction(table, PinnedHead.lease(catalog.pins()));
+        List<CompactionEnd> ends = new ArrayList<>();
+        List<RuntimeException> problems = new ArrayList<>();
+        boolean late = false;
+        for (CompactionStart start : catalog.upkeep().beginCompaction(tables, PinnedHead.lease(catalog.pins()))) {
+            try {
+                ends.add(late ? postpone(start) : turn(start, askedAt));
+            } catch (RuntimeException problem) {
+                if (!(problem instanceof RequestException refusal && refusal.failure() == Failure.NO_SUCH_TABLE)) {
+                    problems.add(problem);
+                }
+            }
+            late = context.clock().instant().isAfter(askedAt.plus(TURN));
+        }
+        if (!ends.isEmpty()) {
+            catalog.upkeep().finishCompaction(ends);
+        }
+        if (!problems.isEmpty()) {
+            throw problems.getFirst();
+        }
+        return ends.stream().anyMatch(end -> end.again().equals(AT_ONCE));
+    }
+
+    private static CompactionEnd postpone(CompactionStart start) {
+        OptionalLong pin = start.pin().stream().mapToLong(Pin::getNumber).findAny();
+        return new CompactionEnd(start.table(), start.head().getCompactedThrough(), AT_ONCE, pin);
+    }
+
+    private CompactionEnd turn(CompactionStart start, Instant askedAt) {
+        TableId table = start.table();
         Head head = start.head();
         Progress progress = start.pin()
-                .map(pin -> turn(table, head, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
+                .map(pin -> compactChanges(table, head, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
                 .orElseGet(() -> new Progress(
                         head.getCompactedThrough(),
                         head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED,
@@ -86,13 +128,12 @@ public final class Compactor {
             case SETTLED -> Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
             case UNSETTLED -> Optional.of(quietAfter);
             case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
-            case UNFINISHED -> Optional.of(Duration.ZERO);
+            case UNFINISHED -> AT_ONCE;
         };
-        catalog.upkeep().finishCompaction(table, progress.throughSnapshot(), again, progress.pin());
-        return again.filter(Duration::isZero).isPresent();
+        return new CompactionEnd(table, progress.throughSnapshot(), again, progress.pin());
     }
 
-    private Progress turn(TableId table, Head head, PinnedHead pin) {
+    private Progress compactChanges(TableId table, Head head, PinnedHead pin) {
         try (pin) {
             TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
             // See Job.layoutMatchesSnapshot.
@@ -100,11 +141,11 @@ public final class Compactor {
                 return new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN, OptionalLong.of(pin.handOver()));
             }
             TouchedPartitions touched = TouchedPartitions.read(catalog.tables(), table, head);
-            return compact(new Job(context, table, layout, pin, true), touched);
+            return compactPartitions(new Job(context, table, layout, pin, true), touched);
         }
     }
 
-    private Progress compact(Job job, TouchedPartitions touched) {
+    private Progress compactPartitions(Job job, TouchedPartitions touched) {
         boolean behind = touched.throughSnapshot() < job.snapshotId();
         long through = touched.throughSnapshot();
         Outcome overall = behind ? Outcome.UNFINISHED : Outcome.SETTLED;

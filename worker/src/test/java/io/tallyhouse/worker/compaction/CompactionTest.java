@@ -115,6 +115,44 @@ class CompactionTest {
     }
 
     @Test
+    void tablesShareATurnsCommandsAndOneThatFailsOrIsGoneHoldsUpNoOther() {
+        TestTable failing = warehouse.createTable(Map.of());
+        TestTable gone = warehouse.createTable(Map.of());
+        TestTable last = warehouse.createTable(Map.of());
+        gone.drop();
+        warehouse.collectForDays();
+        List.of(failing, table, last).forEach(each -> each.appendEach(0, 16));
+        AtomicInteger finishes = worker.calls.count("after finishCompaction");
+        worker.calls.once("before readAll", () -> {
+            throw Failure.UNAVAILABLE.because("the store is busy");
+        });
+
+        assertThatThrownBy(() -> worker.compactor.compact(List.of(failing.id, gone.id, table.id, last.id)))
+                .hasMessageContaining("the store is busy");
+
+        assertThat(finishes).hasValue(1);
+        assertThat(failing.dataFiles()).hasSize(16);
+        assertThat(List.of(table, last)).allSatisfy(each -> {
+            assertThat(each.dataFiles()).hasSize(1);
+            assertThat(each.ids()).isEqualTo(range(0, 16));
+        });
+        assertThat(warehouse.memory.census(Warehouse.SHARD).getHeldSnapshots()).isZero();
+    }
+
+    @Test
+    void tablesBehindALongMergeGoBackToTheQueueWithoutTheirPins() {
+        TestTable next = warehouse.createTable(Map.of());
+        List.of(table, next).forEach(each -> each.appendEach(0, 16));
+        worker.calls.once("before commit", () -> warehouse.advance(Duration.ofSeconds(6)));
+
+        assertThat(worker.compactor.compact(List.of(table.id, next.id))).isTrue();
+
+        assertThat(next.dataFiles()).hasSize(16);
+        assertThat(warehouse.memory.census(Warehouse.SHARD).getHeldSnapshots()).isZero();
+        assertThat(claim(Chore.COMPACT)).containsExactly(next.id);
+    }
+
+    @Test
     void aCrowdedTableIsAnnouncedAndQueuesApartFromTheOthers() {
         TestTable few = warehouse.createTable(Map.of());
         TestTable slow = warehouse.createTable(Map.of());

@@ -60,19 +60,6 @@ final class Chores {
         return reply;
     }
 
-    static TableReply.Builder forget(TableCommand command, LogPosition now, WritableRows rows) {
-        TableCommand.ForgetInTables forget = command.getForgetInTables();
-        for (TableObjects deleted : forget.getTablesList()) {
-            TableRow stored = TableView.stored(deleted.getTable(), rows);
-            if (stored != null && TableView.exists(stored)) {
-                TableEdit table = new TableEdit(deleted.getTable(), stored, command.getPolicy(), now, rows);
-                KnownObjects.forget(table, deleted.getObjectsList(), forget.getLast());
-                table.save();
-            }
-        }
-        return TableReply.newBuilder();
-    }
-
     /** Gives the head. If there is anything to look at, it also pins that, and allows writes for the pin's lease. */
     static TableReply.Builder beginCompaction(TableEdit table, TableCommand.TakePin pin) {
         TableReply.Builder reply = TableReply.newBuilder();

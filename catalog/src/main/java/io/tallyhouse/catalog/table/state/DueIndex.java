@@ -55,7 +55,10 @@ final class DueIndex {
         catchUp(rows, census);
         Survey.Builder survey = Survey.newBuilder().setCensus(census);
         DueQueues.QUEUES.forEach(queue -> survey(rows, queue, now, survey));
-        return survey.build();
+        long nextMs = earliest.values().stream()
+                .flatMap(tenants -> tenants.values().stream())
+                .reduce(Long.MAX_VALUE, Math::min);
+        return survey.setCalmForMs(Math.max(0, nextMs - now.logTimeMs())).build();
     }
 
     /** Looks at every tenant's oldest, however many tables it has counted. */

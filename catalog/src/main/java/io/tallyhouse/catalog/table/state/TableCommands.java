@@ -29,7 +29,7 @@ final class TableCommands {
             case CHANGE_TENANT -> Tenants.change(command, now, rows);
             case CLAIM -> claim(command.getClaim());
             case TIDY -> tidy(command.getTidy());
-            case FORGET_IN_TABLES -> Chores.forget(command, now, rows);
+            case SEVERAL -> several(command.getSeveral());
             case BEGIN_ERA -> {
                 Rebuilds.record(Duration.ZERO, now, rows);
                 yield TableReply.newBuilder();
@@ -106,6 +106,15 @@ final class TableCommands {
             case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());
             // Skipping a command from a newer release would fork this replica from the others.
             default -> throw new IllegalStateException("unknown table command " + command.getCommandCase());
+        }
+        return reply;
+    }
+
+    private TableReply.Builder several(TableCommand.Several several) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        for (TableCommand each : several.getCommandsList()) {
+            TableCommand whole = each.toBuilder().setPolicy(command.getPolicy()).build();
+            reply.addReplies(TableMachine.reply(() -> new TableCommands(whole, now, rows).apply()));
         }
         return reply;
     }

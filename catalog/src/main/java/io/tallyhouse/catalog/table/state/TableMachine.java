@@ -18,12 +18,12 @@ public final class TableMachine implements StateMachine {
 
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
-        return reply(() -> new TableCommands(Messages.parse(TableCommand.parser(), command), position, rows).apply());
+        return reply(() -> new TableCommands(Messages.parse(TableCommand.parser(), command), position, rows).apply()).toByteString();
     }
 
     @Override
     public ByteString query(ByteString query, LogPosition position, Rows rows) {
-        return reply(() -> queries.answer(Messages.parse(TableQuery.parser(), query), position, rows));
+        return reply(() -> queries.answer(Messages.parse(TableQuery.parser(), query), position, rows)).toByteString();
     }
 
     @Override
@@ -31,16 +31,13 @@ public final class TableMachine implements StateMachine {
         Rebuilds.record(gap, position, rows);
     }
 
-    private static ByteString reply(Supplier<TableReply.Builder> request) {
+    static TableReply reply(Supplier<TableReply.Builder> request) {
         try {
-            return request.get().build().toByteString();
+            return request.get().build();
         } catch (RequestException refused) {
-            return TableReply.newBuilder()
-                    .setRefusal(Refusals.of(refused))
-                    .build()
-                    .toByteString();
+            return TableReply.newBuilder().setRefusal(Refusals.of(refused)).build();
         } catch (TryAgain again) {
-            return again.reply().toByteString();
+            return again.reply();
         }
     }
 }

@@ -70,6 +70,16 @@ class DueIndexTest {
     }
 
     @Test
+    void aSurveyTellsHowLongNothingWillFallDue() {
+        schedule(new TableId(1, 1, 1), nowMs + 700);
+        schedule(new TableId(2, 1, 1), nowMs + 300);
+        assertThat(index.survey(rows, now()).getCalmForMs()).isEqualTo(300);
+
+        nowMs += 301;
+        assertThat(index.survey(rows, now()).getCalmForMs()).isZero();
+    }
+
+    @Test
     void findsWorkThatARebuildHasBroughtBack() {
         TableId table = new TableId(1, 1, 1);
         schedule(table, nowMs);
