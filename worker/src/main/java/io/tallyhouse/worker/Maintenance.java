@@ -70,7 +70,13 @@ public final class Maintenance implements AutoCloseable {
                                 lease,
                                 Thread.ofVirtual()),
                         new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, sweepLease, Thread.ofVirtual()),
-                        new Plan(Chore.COMPACT, compactor::compact, TABLES_COMPACTED_IN_A_TURN, otherThreads, lease, merging.get()),
+                        new Plan(
+                                Chore.COMPACT,
+                                compactor::compact,
+                                TABLES_COMPACTED_IN_A_TURN,
+                                otherThreads,
+                                lease,
+                                merging.get()),
                         new Plan(Chore.COMPACT_CROWDED, compactor::compact, 1, crowdedThreads, lease, merging.get()))
                 .collect(Collectors.toMap(Plan::chore, plan -> ChoreLoop.start(plan, catalog.upkeep(), metrics)));
         requireNonNull(loops.get(Chore.COMPACT)).runAside(() -> Rehearsal.run(readers));

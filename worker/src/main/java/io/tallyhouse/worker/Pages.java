@@ -30,12 +30,14 @@ public final class Pages {
                 TableRef.byId(table), scan.setLimit(SIZE).setPageToken(token).build()));
     }
 
+    /** Without their statistics. */
     public static Iterable<FileEntry> changes(
             Tables tables, TableId table, ChangeScan.Direction direction, long afterSnapshot, long throughSnapshot) {
         ChangeScan.Builder scan = ChangeScan.newBuilder()
                 .setDirection(direction)
                 .setAfterSnapshot(afterSnapshot)
                 .setThroughSnapshot(throughSnapshot)
+                .setWithoutStatistics(true)
                 .setLimit(SIZE);
         return tokened(token -> tables.changes(table, scan.setPageToken(token).build()));
     }

@@ -97,8 +97,8 @@ public final class Housekeeper implements AutoCloseable {
         Survey survey = shards.survey(shard);
         Survey before = surveys.put(shard, survey);
         if (before != null && before.getCensus().equals(survey.getCensus())) {
-            Duration calm = Comparators.min(
-                    Duration.ofMillis(survey.getCalmForMs()), surveyPeriod.multipliedBy(CALM_PERIODS));
+            Duration calm =
+                    Comparators.min(Duration.ofMillis(survey.getCalmForMs()), surveyPeriod.multipliedBy(CALM_PERIODS));
             calmUntilNanos.put(shard, System.nanoTime() + calm.toNanos());
         }
         if (survey.getBacklogsList().stream().anyMatch(due -> due.getQueue() == Queue.TIDY && due.getTables() > 0)) {

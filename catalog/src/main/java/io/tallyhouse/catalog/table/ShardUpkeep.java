@@ -1,9 +1,5 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.ArrayList;
-import com.google.common.collect.Streams;
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.catalog.table.state.Refusals;
 import static io.tallyhouse.catalog.table.ShardClient.command;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
@@ -11,6 +7,7 @@ import static io.tallyhouse.catalog.table.ShardClient.wholeShard;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.Queue;
@@ -20,15 +17,17 @@ import io.tallyhouse.catalog.table.proto.TableObjects;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.table.state.Refusals;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -170,8 +169,8 @@ final class ShardUpkeep implements Upkeep {
                 .setLeaseMs(pinLease.toMillis())
                 .setLifeMs(longestPin.toMillis())
                 .build();
-        List<TableReply> replies =
-                executeAll(Lists.transform(tables, table -> command(target(table)).setBeginCompaction(pin)));
+        List<TableReply> replies = executeAll(
+                Lists.transform(tables, table -> command(target(table)).setBeginCompaction(pin)));
         List<CompactionStart> starts = new ArrayList<>();
         Streams.forEachPair(tables.stream(), replies.stream(), (table, reply) -> {
             if (reply.hasHead()) {
@@ -192,7 +191,8 @@ final class ShardUpkeep implements Upkeep {
         TableCommand.Several.Builder several = TableCommand.Several.newBuilder();
         commands.forEach(several::addCommands);
         List<TableReply> replies = shards.execute(
-                        command(wholeShard(several.getCommands(0).getTarget().getShard())).setSeveral(several))
+                        command(wholeShard(several.getCommands(0).getTarget().getShard()))
+                                .setSeveral(several))
                 .getRepliesList();
         replies.stream()
                 .filter(reply -> !reply.getRefusal().getFailure().equals(Failure.NO_SUCH_TABLE.name()))

@@ -173,7 +173,8 @@ public final class FileLifeBenchmark {
                         .addAllRemove(small)
                         .addAdd(file(TablePaths.COMPACTED, 4L * small.size())));
         catalog.upkeep()
-                .finishCompaction(table, head.getSnapshotId(), Optional.empty(), OptionalLong.of(pin.getNumber()));
+                .finishCompaction(List.of(new Upkeep.CompactionEnd(
+                        table, head.getSnapshotId(), Optional.empty(), OptionalLong.of(pin.getNumber()))));
         compacted += small.size();
     }
 

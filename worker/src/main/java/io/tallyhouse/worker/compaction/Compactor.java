@@ -1,10 +1,5 @@
 package io.tallyhouse.worker.compaction;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.tallyhouse.model.catalog.Pin;
-import io.tallyhouse.model.catalog.Upkeep.CompactionEnd;
-import io.tallyhouse.model.catalog.Upkeep.CompactionStart;
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
@@ -14,10 +9,12 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
-import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.catalog.Upkeep.CompactionEnd;
+import io.tallyhouse.model.catalog.Upkeep.CompactionStart;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.worker.PinnedHead;
 import io.tallyhouse.worker.WorkerSettings;
@@ -26,6 +23,8 @@ import io.tallyhouse.worker.parquet.ReaderProcesses;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -116,7 +115,8 @@ public final class Compactor {
         TableId table = start.table();
         Head head = start.head();
         Progress progress = start.pin()
-                .map(pin -> compactChanges(table, head, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
+                .map(pin -> compactChanges(
+                        table, head, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
                 .orElseGet(() -> new Progress(
                         head.getCompactedThrough(),
                         head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED,

@@ -58,7 +58,9 @@ final class Erasure {
         Set<PartitionId> partitions = new LinkedHashSet<>();
         boolean everywhere = false;
         for (FileEntry file : Pages.files(
-                job.catalog().tables(), job.table(), FileScan.newBuilder().setSnapshotId(job.snapshotId()))) {
+                job.catalog().tables(),
+                job.table(),
+                FileScan.newBuilder().setSnapshotId(job.snapshotId()).setWithoutStatistics(true))) {
             if (file.getKind() == FileKind.DATA && !everywhere) {
                 break;
             }

@@ -48,6 +48,7 @@ final class PartitionLister {
         FileScan.Builder scan = FileScan.newBuilder()
                 .setSnapshotId(job.snapshotId())
                 .setPartition(id)
+                .setWithoutStatistics(true)
                 .setDataAddedAfter(afterSnapshot);
         // Deletes are listed first, so a listing that is cut short has either all of them or no data.
         for (FileEntry file : Pages.files(job.catalog().tables(), job.table(), scan)) {
@@ -59,9 +60,9 @@ final class PartitionLister {
                 if (afterSnapshot > 0) {
                     return list(job, id, 0);
                 }
-                deletes.add(slim(file));
+                deletes.add(file);
             } else if (!deletes.isEmpty() || !tiers.isFull(file)) {
-                data.add(slim(file));
+                data.add(file);
             } else {
                 fullFilesAddedAt.add(file.getAddedSnapshot());
             }
@@ -73,9 +74,5 @@ final class PartitionLister {
             }
         }
         return new PartitionFiles(id, data, deletes, true);
-    }
-
-    private static FileEntry slim(FileEntry file) {
-        return file.toBuilder().clearColumns().clearSplitOffsets().build();
     }
 }

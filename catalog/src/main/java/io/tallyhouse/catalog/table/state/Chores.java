@@ -3,7 +3,6 @@ package io.tallyhouse.catalog.table.state;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
-import io.tallyhouse.catalog.table.proto.TableObjects;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -12,7 +11,6 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
-import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
 
 /** Lends due tables to workers, and keeps track of when compaction is worth a look. */

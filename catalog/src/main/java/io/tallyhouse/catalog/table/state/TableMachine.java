@@ -18,12 +18,14 @@ public final class TableMachine implements StateMachine {
 
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
-        return reply(() -> new TableCommands(Messages.parse(TableCommand.parser(), command), position, rows).apply()).toByteString();
+        return reply(() -> new TableCommands(Messages.parse(TableCommand.parser(), command), position, rows).apply())
+                .toByteString();
     }
 
     @Override
     public ByteString query(ByteString query, LogPosition position, Rows rows) {
-        return reply(() -> queries.answer(Messages.parse(TableQuery.parser(), query), position, rows)).toByteString();
+        return reply(() -> queries.answer(Messages.parse(TableQuery.parser(), query), position, rows))
+                .toByteString();
     }
 
     @Override
