@@ -167,7 +167,7 @@ final class Node implements AutoCloseable {
                 tenant -> admission.allowed(tenant, Limit.TABLES),
                 settings));
         pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
-        Housekeeper housekeeper = own(new Housekeeper(shards, groups, settings, metrics));
+        Housekeeper housekeeper = own(new Housekeeper(shards, groups, admission::isFull, settings, metrics));
         pulse.trade(
                 transport,
                 () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
@@ -229,7 +229,9 @@ final class Node implements AutoCloseable {
     private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {
         Set<Role> roles = config.self().roles();
         if (roles.contains(Role.WORKER)) {
-            offers.deliverTo(own(Maintenance.start(catalog, objects, clock, settings, metrics))::offer);
+            Maintenance worker =
+                    own(Maintenance.start(catalog, objects, clock, housekeeper::shouldYield, settings, metrics));
+            offers.deliverTo(worker::offer);
         }
         catalog.upkeep().onDue(offers);
         if (roles.contains(Role.CATALOG)) {

@@ -17,6 +17,7 @@ import io.tallyhouse.worker.parquet.Rehearsal;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,10 +43,16 @@ public final class Maintenance implements AutoCloseable {
         this.loops = loops;
     }
 
+    /** @param yielding while it is true, objects are deleted more slowly */
     public static Maintenance start(
-            Catalog catalog, ObjectStore store, InstantSource clock, Settings settings, MeterRegistry metrics) {
+            Catalog catalog,
+            ObjectStore store,
+            InstantSource clock,
+            BooleanSupplier yielding,
+            Settings settings,
+            MeterRegistry metrics) {
         Duration lease = settings.get(WorkerSettings.LEASE);
-        Pace deletes = new Pace(settings.get(WorkerSettings.COLLECTION_RATE));
+        Pace deletes = new Pace(settings.get(WorkerSettings.COLLECTION_RATE), yielding);
         Collector collector = new Collector(catalog.upkeep(), store, deletes::await, metrics);
         Sweeper sweeper = new Sweeper(catalog.upkeep(), store, deletes::await, metrics);
         int crowdedThreads = settings.get(WorkerSettings.COMPACTION_THREADS);

@@ -100,8 +100,8 @@ class MaintenanceTest {
     }
 
     private Maintenance start(Settings settings) {
-        Maintenance maintenance =
-                Maintenance.start(worker.catalog, worker.store, InstantSource.system(), settings, worker.metrics);
+        Maintenance maintenance = Maintenance.start(
+                worker.catalog, worker.store, InstantSource.system(), () -> false, settings, worker.metrics);
         warehouse.catalog.upkeep().onDue((chore, shard, _) -> maintenance.offer(chore, shard));
         return maintenance;
     }

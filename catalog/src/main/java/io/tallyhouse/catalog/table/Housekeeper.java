@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ public final class Housekeeper implements AutoCloseable {
 
     private final TableShards shards;
     private final Groups groups;
+    private final BooleanSupplier nodeIsFull;
     private final Pace pace;
     private final int stepRows;
     private final Duration surveyPeriod;
@@ -40,10 +42,12 @@ public final class Housekeeper implements AutoCloseable {
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("housekeeper").factory());
 
-    public Housekeeper(TableShards shards, Groups groups, Settings settings, MeterRegistry metrics) {
+    public Housekeeper(
+            TableShards shards, Groups groups, BooleanSupplier nodeIsFull, Settings settings, MeterRegistry metrics) {
         this.shards = shards;
         this.groups = groups;
-        this.pace = new Pace(settings.get(TableSettings.TIDY_RATE));
+        this.nodeIsFull = nodeIsFull;
+        this.pace = new Pace(settings.get(TableSettings.TIDY_RATE), this::shouldYield);
         this.stepRows = settings.get(TableSettings.STEP_ROWS);
         this.surveyPeriod = settings.get(TableSettings.SURVEY_PERIOD);
         new ShardGauges(() -> List.copyOf(surveys.values())).register(metrics);
@@ -60,6 +64,14 @@ public final class Housekeeper implements AutoCloseable {
                 .flatMap(survey -> survey.getTenantWaitsMsMap().entrySet().stream())
                 .collect(Collectors.toUnmodifiableMap(
                         Map.Entry::getKey, wait -> Duration.ofMillis(wait.getValue()), Comparators::max));
+    }
+
+    /**
+     * Whether expiry and collection should leave more of this node's cores to the commits of the shards that it leads.
+     * Not once they are behind, or a node that stays full might never catch up.
+     */
+    public boolean shouldYield() {
+        return nodeIsFull.getAsBoolean() && !surveys.isEmpty() && backlogs().isEmpty();
     }
 
     @Override

@@ -87,7 +87,8 @@ final class NewFile {
     FileEntry finishData(long sequenceNumber) {
         FileAppender<?> written = writer.finish();
         return entry(
-                DataFiles.builder(spec())
+                // For a real spec Iceberg would build an Avro schema of the partition, which the entry does not use.
+                DataFiles.builder(PartitionSpec.unpartitioned())
                         .withPath(file.location())
                         .withFileSizeInBytes(written.length())
                         .withMetrics(written.metrics())
@@ -114,6 +115,7 @@ final class NewFile {
         // As it was stored: a value whose source column has been dropped does not survive decoding.
         FileEntry entry =
                 FileEntries.inPartition(job.table(), job.layout(), written, partition.getPartition()).toBuilder()
+                        .setSpecId(partition.getSpecId())
                         .setDataSequenceNumber(sequenceNumber)
                         .build();
         job.wrote(entry.getPath(), file.object());
