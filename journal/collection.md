@@ -14,6 +14,8 @@ Whoever does may crash, stall for an hour, or run twice. It must keep up with 20
 | What stops a late delete hitting a new file? | fencing tokens; never reusing a path; the write id | The write id, which the store compares. It needs no clock and no cooperation from writers. |
 | Are deletes batched across tables? | one call for all claimed tables; one for each | One for each, 64 tables at once. One table's failure then holds up no other. The rows must be forgotten table by table anyway. |
 
+[Later](due-work.md) we did batch across tables: a merge leaves only a hundred objects, and the calls cost more than those.
+
 The loop that claims work asks one shard at a time, and asks again only those that filled its free slots. Our first
 version went round all shards whenever any had more, so one large table paid a read of every shard for each batch.
 

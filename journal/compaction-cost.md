@@ -105,4 +105,5 @@ the rate of turns is level from the stagger's end: 97 to 111 a second.
 - Our own writer on Parquet's page store would save about a tenth of the worker's time. Iceberg's public way to statistics from a footer goes by
   the stored column names, which are sanitized, so it might miss a column's `write.metadata.metrics` setting. We kept Iceberg's writer.
 - The claim could take the pin, and return the head and the listing. The commit could end the turn. That would leave two log entries.
+  Tables now [share those commands](due-work.md#sharing-commands) instead.
 - Larger merges are the simplest gain, as the figure for 255 files shows. They cost readers more files, and hold the shard longer.

@@ -9,11 +9,24 @@ shard, so a node's idle work grew with the cluster.
 
 A wrapper around the state machine added up each kind of command and read, with its thread's CPU on all replicas. That leaves out what
 Raft, the log and the network spend on each, for which the counts stand. Three nodes shared four cores of a machine with a load average of
-50 to 110, so the code ran cold and its times are several times too high. We quote no latency from it. Each column is one run of:
+50 to 110, so the code ran cold and its times are several times too high. We quote no latency from it. Each column is 70 s near the end of one run like this:
 
     ./tallyhouse bench commit --steady --skew 0 --rate 160 --tables 160 --stagger 110 --seconds 90 --set cluster.shards=3
 
-TABLE
+| | before | the index, offers, and batches of tidying and collection | and shared turns, with runs of files in the rows |
+|---|---|---|---|
+| commands for 1,000 writes: tidying | 125 | 81 | 31 |
+| the same: compaction and collection | 88 | 57 | 50 |
+| reads for 1,000 writes | 191 | 80 | 78 |
+| µs a write: finding due work | 180 | 20 | 27 |
+| listing files and doomed objects | 42 | 26 | 27 |
+| tidying | 367 | 166 | 86 |
+| the merge's commit | 63 | 49 | 47 |
+| all other commands | 57 | 41 | 43 |
+| **in all** | **709** | **302** | **230** |
+
+The last column's gain in tidying is that of the runs, which are no part of this page. A shard had only 53 writes a second here, and so 0.6 compactions for each
+survey, against 4.3 at `peak`. The table therefore shows almost nothing of what tables gain by sharing a turn. That gain is worked out below, not measured.
 
 We had guessed that the workers' polls and the surveys' seek for each tenant were the cost. **Most of it was one read: which tables are due for
 tidying.** The loop went on while any table was due, and under load one always is. So it made a read and a command for every few tables, and
@@ -64,3 +77,25 @@ A command that forgets 256 objects holds the shard eight times as long as one of
 
 **One gain is only for short retentions.** A busy table was tidied ten times in a retention period. At the benchmark's 30 s that was a visit
 for every write at `peak`, and it is now one in 30 s. At the defaults, visits were already six minutes apart, and nothing changes.
+
+## Yielding to commits
+
+| option | why not, or why |
+|---|---|
+| One job at a time while the cores are full | A turn mostly waits for round trips, which are slowest just then. By arithmetic one thread falls below what `peak` needs. |
+| Rest after each step, and less as the backlog ages | On a machine that stays full it settles at a standing backlog and saves nothing. In a short benchmark it would move work out of the timed part. |
+| A low priority for merges | [Tried before](compaction.md#priority), and it starved them. |
+| **Half the pace of expiry and collection, until the node is a minute behind** | Half is 4,500 objects a second, and `peak` on three nodes needs 3,300. So it slows only a backlog. |
+
+Compaction does not yield, beyond its long time slices. **We have not measured what the halving gains**, for want of a quiet machine.
+
+## What is left
+
+- Maintenance's share is still well above the 0.1 ms that we aimed at. To the table's 230 µs add about 120 for the merging thread, 30 for its
+  child, and the store's reads and deletes.
+- Of the merging thread, 47% goes to its one output: setting up Iceberg's and Parquet's writers, their pages and their footer. No part of
+  that is over 6%. Decoding and copying rows is 4%, so a merge by columns would gain nothing at this size. A writer of our own for small flat files
+  might save 40 µs a write, but would be a second way to work out bounds, which readers trust. We did not build it.
+- An idle node of three, with 24 shards, took 10.8% of a core on the busy machine before idle shards were surveyed less often: Raft 3.1,
+  virtual threads 1.8, transport 1.7, admission 1.0, reads 0.8. Surveys were 8 of its reads a second. Each SQL worker still asks
+  the first shard for queries ten times a second, and that does grow with the cluster.

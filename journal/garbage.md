@@ -126,8 +126,8 @@ most of which the round's first phase has just read. Purging trailed by up to 37
 
 Every worker asked every shard for three chores each second, and each leader read its queues eight times in two seconds: 336
 linearizable reads a second on an idle cluster of 24 shards, each a round trip to a majority. One survey a second now gives the
-gauges, starts tidying, and tells the leader's own worker what is due. Workers still poll, to find other nodes' backlogs, which makes
-about 60 reads a second in all.
+gauges, starts tidying, and tells the leader's own worker what is due. Workers still polled, to find other nodes' backlogs, which made
+about 60 reads a second in all. [Leaders now offer the work](due-work.md).
 
 ## Old definitions
 
