@@ -66,8 +66,16 @@ Each was planted alone, and the 14 fixed seeds were run on one node.
 | SQL writes negative zeros through a dictionary | none |
 | SQL's join with equality deletes ignores the partition | none |
 
-So the fixed seeds are a smoke test, and a change to pruning, deletes or Parquet needs a longer run. The two faults of zeros were real ones at first, and
-the search met them within 70 seeds. The last was not tried on more seeds. It needs two partitions with one key, and the fixed seeds have few such deletes.
+The three that were missed were then planted together, and 186 seeds from 13 on were run. Each failure was put down to a fault by its symptom.
+
+| fault | seeds that failed |
+|---|---|
+| filters tell the two zeros apart | **31**, 43, 95, 168 |
+| SQL writes negative zeros through a dictionary | **70**, and probably 153 |
+| SQL's join with equality deletes ignores the partition | **26**, 41, 106, 108, 109, 148, 188 |
+
+The bold ones joined the fixed seeds, which so catch all seven. But they were picked for these faults, and a fault that one table in a hundred shows
+will still pass them. So they remain a smoke test, and a change to pruning, deletes or Parquet needs a longer run.
 
 ## Runs
 
@@ -77,7 +85,7 @@ The first run on three nodes was stopped after five minutes. It shared its four 
 the first statements passed the test's limit of 30 s, since their processes have a low priority. The test now waits two minutes, as the other cluster tests do.
 
 The hour on `3986485` drew 964 tables from seed 10000 on, and compared 148,857 filters. SQL, `T/files`, `T/plan` and the Java client gave no wrong
-row. **Nine seeds failed, and the hour must be run again.**
+row. **Nine seeds failed.** The seven that were not simply left out pass on `fa04a12`.
 
 | seeds | failure | whose |
 |---|---|---|

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Random tables give every reader the rows that a plain model gives. {@code scripts/random-tables} runs other seeds. */
 class RandomTablesIT {
-    /** Together they draw every type, transform and step. The last ones once failed. */
-    private static final long[] SEEDS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 29, 59, 10397, 10911};
+    /** Together they draw every type, transform and step, and catch the journal's planted faults. */
+    private static final long[] SEEDS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 26, 29, 31, 59, 70, 10397, 10911};
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3)
