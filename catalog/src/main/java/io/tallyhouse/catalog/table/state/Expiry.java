@@ -5,6 +5,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.RetentionOrBuilder;
 import io.tallyhouse.replication.Rows;
 import java.time.Duration;
+import java.util.function.LongPredicate;
 
 /**
  * Moves the floor, and deletes the rows below it. A snapshot's age counts from when the next one replaced it, so that
@@ -45,18 +46,16 @@ final class Expiry {
         long nowMs = table.now.logTimeMs();
         long highest = highestFloor(table, retention);
         raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
-        raiseFloor(
-                table,
-                History.newestMatching(
-                        table,
-                        table.head().getFloor() + 1,
-                        highest,
-                        successor -> History.row(table, successor).getTimeMs() + retention.getMaxAgeMs() <= nowMs));
-        if (table.head().getFloor() < highest) {
-            long replacedAtMs = History.row(
-                            table, table.snapshotIds().next(table.head().getFloor()))
-                    .getTimeMs();
-            tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
+        LongPredicate isOld = successor -> History.row(table, successor).getTimeMs() + retention.getMaxAgeMs() <= nowMs;
+        while (table.head().getFloor() < highest) {
+            long successor = table.snapshotIds().next(table.head().getFloor());
+            long replacedAtMs = History.row(table, successor).getTimeMs();
+            // Where the count of snapshots is what moves the floor, this one read shows that age will not.
+            if (replacedAtMs + retention.getMaxAgeMs() > nowMs) {
+                tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
+                return;
+            }
+            raiseFloor(table, History.newestMatching(table, successor + 1, highest, isOld));
         }
     }
 
