@@ -101,6 +101,18 @@ final class LongTailTest {
     }
 
     @Test
+    void eachFileCountsOnceAtEveryStepOfSettling() {
+        IntStream.range(0, 800).forEach(each -> append(each < 40 ? 7 : 0, 2));
+        table.memory.advance(Duration.ofSeconds(1));
+
+        assertThat(table.memory.tidyOnce()).isTrue();
+        do {
+            checkListings();
+            assertThat(changes(ChangeScan.Direction.ADDED, 0, head())).isEqualTo(live().toList());
+        } while (table.memory.tidyOnce());
+    }
+
+    @Test
     void positionDeletesThatNameNoFileConflictWithALaterRun() {
         IntStream.range(0, 10).forEach(_ -> append(1, 1));
         long read = head();
