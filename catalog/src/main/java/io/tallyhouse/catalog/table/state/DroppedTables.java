@@ -17,7 +17,7 @@ final class DroppedTables {
             budget.spend(tagged.size());
             enter(table, Tombstone.Phase.RETIRING_FILES);
         }
-        if (phase(table) == Tombstone.Phase.RETIRING_FILES && !table.row.hasTail() && !budget.isSpent()) {
+        if (phase(table) == Tombstone.Phase.RETIRING_FILES && !budget.isSpent()) {
             retireFiles(table, budget);
         }
     }

@@ -29,6 +29,7 @@ final class Tidying {
             budget.spend(StepBudget.FILE * Leases.releaseAll(table, budget.filesLeft()));
         }
         Timers.fire(table, budget);
+        // A dropped table's files are retired only if this leaves some of the budget, and so none of the tail.
         new Tail(table).tidy(budget);
         if (table.isDropped()) {
             DroppedTables.tidy(table, budget);
