@@ -48,7 +48,7 @@ import org.apache.iceberg.types.Types;
  * Counts what one replica of one shard spends on a small file's whole life: appended, compacted, expired, collected.
  * Each table gets a file every 3 s of a clock that runs as fast as the shard can. Arguments: an empty directory, the
  * number of tables, the snapshots to keep, the seconds to keep snapshots and keys, and the files a table to warm up with
- * and then to count.
+ * and then to count, and the files of an idle table beside each.
  */
 public final class FileLifeBenchmark {
     private static final int COLUMNS = 10;
@@ -81,6 +81,7 @@ public final class FileLifeBenchmark {
                     new FileLifeBenchmark(shard, new Settings(Map.of("request-key.seconds", arguments[3])));
             benchmark.createTables(
                     Integer.parseInt(arguments[1]),
+                    Integer.parseInt(arguments[6]),
                     Map.of(
                             "history.expire.max-snapshots-to-keep",
                             arguments[2],
@@ -94,21 +95,32 @@ public final class FileLifeBenchmark {
         }
     }
 
-    private void createTables(int count, Map<String, String> properties) {
+    private void createTables(int count, int idleFiles, Map<String, String> properties) {
         Schema schema = new Schema(IntStream.rangeClosed(1, COLUMNS)
                 .mapToObj(id -> Types.NestedField.optional(id, "c" + id, Types.LongType.get()))
                 .toList());
         DefinitionChange definition =
                 Definitions.first(schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), properties);
-        for (int serial = 1; serial <= count; serial++) {
-            TableId id = new TableId(1 + serial % 10, 1, serial);
-            TableName name = TableName.newBuilder()
-                    .addNamespace("db")
-                    .setName("t" + serial)
-                    .build();
-            shards.lifecycle().create(id, Optional.of(name), false, definition, 1);
-            tables.add(new TableRef(id, name));
+        DefinitionChange uncompacted = Definitions.first(
+                schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), Map.of("compaction.enabled", "false"));
+        for (int each = 0; each < count; each++) {
+            tables.add(create(1 + each % 10, 2L * each + 1, definition));
+            commit(
+                    create(1 + each % 10, 2L * each + 2, uncompacted),
+                    Commit.newBuilder(),
+                    SnapshotDraft.newBuilder()
+                            .addAllAdd(Stream.generate(() -> file("data/", 4))
+                                    .limit(idleFiles)
+                                    .toList()));
         }
+    }
+
+    private TableRef create(int tenant, long serial, DefinitionChange definition) {
+        TableId id = new TableId(tenant, 1, serial);
+        TableName name =
+                TableName.newBuilder().addNamespace("db").setName("t" + serial).build();
+        shards.lifecycle().create(id, Optional.of(name), false, definition, 1);
+        return new TableRef(id, name);
     }
 
     private void run(int filesEach) {
@@ -185,12 +197,13 @@ public final class FileLifeBenchmark {
     }
 
     private void commit(TableRef table, Commit.Builder commit, SnapshotDraft.Builder draft) {
-        commit.addSnapshots(draft)
-                .addKnownUploadsBuilder()
-                .setPath(draft.getAdd(0).getPath())
-                .setWriteId(random.nextLong())
-                .setWrittenAtMs(shard.wallTimeMs());
-        catalog.commits().commit(table, commit.build());
+        for (FileEntry file : draft.getAddList()) {
+            commit.addKnownUploadsBuilder()
+                    .setPath(file.getPath())
+                    .setWriteId(random.nextLong())
+                    .setWrittenAtMs(shard.wallTimeMs());
+        }
+        catalog.commits().commit(table, commit.addSnapshots(draft).build());
     }
 
     private FileEntry file(String directory, long records) {
