@@ -1,14 +1,9 @@
 package io.tallyhouse.replication;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +13,6 @@ public final class MemoryRows implements WritableRows {
     public record Cost(long keysRead, long bytesRead, long seeks, long keysWritten, long bytesWritten) {}
 
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    private final Set<ByteString> rewritten = new HashSet<>();
-    private final Set<ByteString> goneForGood = new HashSet<>();
     private long keysRead;
     private long bytesRead;
     private long seeks;
@@ -44,25 +37,13 @@ public final class MemoryRows implements WritableRows {
     @Override
     public void put(byte[] key, byte[] value) {
         countWrite(key, value.length);
-        if (rows.put(key, value) != null) {
-            rewritten.add(ByteString.copyFrom(key));
-        }
+        rows.put(key, value);
     }
 
     @Override
     public void delete(byte[] key) {
         countWrite(key, 0);
         rows.remove(key);
-        rewritten.add(ByteString.copyFrom(key));
-    }
-
-    /** Refuses what RocksDB might get wrong only much later. */
-    @Override
-    public void deleteForGood(byte[] key) {
-        countWrite(key, 0);
-        ByteString copy = ByteString.copyFrom(key);
-        checkState(rows.remove(key) != null && !rewritten.contains(copy), "the row was not put exactly once");
-        goneForGood.add(copy);
     }
 
     /** What was read and written since the last {@link #resetCost}. */
@@ -91,7 +72,6 @@ public final class MemoryRows implements WritableRows {
         if (key.length > 0 && key[0] == (byte) 0xFF) {
             throw new IllegalArgumentException("keys starting with 0xFF are reserved");
         }
-        checkState(!goneForGood.contains(ByteString.copyFrom(key)), "the row was deleted for good");
         keysWritten++;
         bytesWritten += key.length + valueBytes;
     }

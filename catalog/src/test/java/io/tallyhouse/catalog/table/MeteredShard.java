@@ -164,13 +164,6 @@ final class MeteredShard implements Groups, AutoCloseable {
         }
 
         @Override
-        public void deleteForGood(byte[] key) {
-            current.writes++;
-            current.bytesWritten += key.length;
-            ((WritableRows) rows).deleteForGood(key);
-        }
-
-        @Override
         public void delete(byte[] key) {
             current.writes++;
             current.bytesWritten += key.length;

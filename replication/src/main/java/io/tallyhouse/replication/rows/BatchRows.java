@@ -23,9 +23,6 @@ final class BatchRows extends RocksView implements WritableRows {
     private static final int FULL_ROWS = 96;
     private static final long FULL_BYTES = 256 << 10;
 
-    /** Among the pending writes, this very array stands for {@link #deleteForGood}. */
-    private static final byte[] FOR_GOOD = {};
-
     private final RocksDB database;
 
     /** Null stands for a delete. */
@@ -59,7 +56,7 @@ final class BatchRows extends RocksView implements WritableRows {
     private byte @Nullable [] readCold(ReadOptions options, byte[] key) throws RocksDBException {
         Map.Entry<byte[], byte @Nullable []> written = pending.ceilingEntry(key);
         if (written != null && Arrays.equals(written.getKey(), key)) {
-            return isForGood(written.getValue()) ? null : written.getValue();
+            return written.getValue();
         }
         return scanned ? scannable.getFromBatchAndDB(database, options, key) : database.get(options, key);
     }
@@ -84,16 +81,7 @@ final class BatchRows extends RocksView implements WritableRows {
 
     @Override
     public void delete(byte[] key) {
-        delete(key, null);
-    }
-
-    @Override
-    public void deleteForGood(byte[] key) {
-        delete(key, FOR_GOOD);
-    }
-
-    private void delete(byte[] key, byte @Nullable [] mark) {
-        pending.put(checked(key).clone(), mark);
+        pending.put(checked(key).clone(), null);
         hot.update(key, null);
         pendingBytes += key.length;
     }
@@ -129,19 +117,12 @@ final class BatchRows extends RocksView implements WritableRows {
         for (Map.Entry<byte[], byte @Nullable []> row : pending.entrySet()) {
             if (row.getValue() == null) {
                 batch.delete(row.getKey());
-            } else if (isForGood(row.getValue())) {
-                batch.singleDelete(row.getKey());
             } else {
                 batch.put(row.getKey(), row.getValue());
             }
         }
         pending.clear();
         pendingBytes = 0;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A row's own value may be empty too.
-    private static boolean isForGood(byte @Nullable [] write) {
-        return write == FOR_GOOD;
     }
 
     private static byte[] checked(byte[] key) {

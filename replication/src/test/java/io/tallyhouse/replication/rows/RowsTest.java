@@ -3,7 +3,6 @@ package io.tallyhouse.replication.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.Settings;
@@ -19,14 +18,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /** The rows on RocksDB must behave as the ones in memory do, on which other modules' tests rely. */
 class RowsTest {
@@ -68,34 +64,6 @@ class RowsTest {
             assertThat(snapshot.read(rows -> ByteString.copyFromUtf8(listing(rows)))
                             .toStringUtf8())
                     .isEqualTo(listing(model));
-        }
-    }
-
-    /** A delete meets its row on the heap, in a batch, in a write buffer, in a flush or in a merge, or never does. */
-    @Test
-    void aRowDeletedForGoodNeverComesBack() throws RocksDBException {
-        MemoryRows model = new MemoryRows();
-        for (int round = 0; round < 12; round++) {
-            try (RowSnapshot before = store.snapshot()) {
-                String expected = listing(model);
-                for (int command = 200 * round; command < 200 * (round + 1); command++) {
-                    int number = command;
-                    assertThat(apply(rows -> putAndDeleteForGood(rows, number)))
-                            .isEqualTo(putAndDeleteForGood(model, number));
-                }
-                store.flush(_ -> {});
-                assertThat(before.read(rows -> ByteString.copyFromUtf8(listing(rows)))
-                                .toStringUtf8())
-                        .isEqualTo(expected);
-            }
-            if (round % 3 == 2) {
-                store.closeNow();
-                try (RocksDB database = RocksDB.open(directory.toString())) {
-                    database.compactRange();
-                }
-                store = RowStore.open(directory, tuning);
-            }
-            assertThat(apply(RowsTest::listing)).isEqualTo(listing(model));
         }
     }
 
@@ -166,16 +134,6 @@ class RowsTest {
             }
         }
         return seen.toString();
-    }
-
-    private static String putAndDeleteForGood(WritableRows rows, int number) {
-        Random random = new Random(new SplittableRandom(number).nextLong());
-        rows.put(Ints.toByteArray(number), key(random));
-        byte[] earlier = Ints.toByteArray(Math.max(0, number - random.nextInt(1 << random.nextInt(11))));
-        if (rows.get(earlier) != null) {
-            rows.deleteForGood(earlier);
-        }
-        return Arrays.toString(rows.get(earlier)) + (random.nextInt(30) == 0 ? listing(rows) : "");
     }
 
     /** Deletes and overwrites the row under the cursor, as maintenance does. Some ranges are empty or inverted. */

@@ -78,7 +78,7 @@ final class Expiry {
                 }
                 long snapshotId = snapshot.getSnapshot().getId();
                 RequestKeys.forgetWith(table, snapshot);
-                table.deleteForGood(table.key(RowKind.SNAPSHOT).addLong(snapshotId));
+                table.delete(table.key(RowKind.SNAPSHOT).addLong(snapshotId));
                 table.row.setPurgedBelow(snapshotId + 1);
                 budget.spend(Math.max(1, snapshot.getRequestKeysCount()));
             }

@@ -83,8 +83,7 @@ final class Runs {
     /** The files must still be in the tail. */
     static void make(TableEdit table, Collection<StoredEntry> files, long snapshotId) {
         List<StoredEntry> ordered = files.stream().sorted(StoredEntry.AS_ADDED).toList();
-        // Their keys hold the snapshot that put them, whose id is never used again. Listings would cross plain deletes.
-        ordered.forEach(entry -> table.deleteForGood(table.key(RowKind.LIVE).add(entry.key())));
+        ordered.forEach(entry -> table.delete(table.key(RowKind.LIVE).add(entry.key())));
         store(
                 table,
                 snapshotId,

@@ -46,11 +46,6 @@ final class TableEdit extends TableView {
         rows.delete(stored.key());
     }
 
-    /** See {@link WritableRows#deleteForGood}. */
-    void deleteForGood(Key key) {
-        rows.deleteForGood(key.bytes());
-    }
-
     /** Makes the caller finish the large commit that is landing, and then come back. */
     void requireNoLanding() {
         if (row.getLandingStage() != 0) {
