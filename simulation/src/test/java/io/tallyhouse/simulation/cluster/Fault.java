@@ -5,7 +5,11 @@ public enum Fault {
     KILL,
     POWER_LOSS,
     POWER_LOSS_OF_ALL,
+    /** Every disk stalls first, so that all has been received and little synced. */
+    POWER_LOSS_AFTER_STALL,
     PAUSE,
+    /** The others go on meanwhile, and it does not hear of that when it wakes. */
+    PAUSE_THEN_DEAFNESS,
     STALLED_DISK,
     /** Of one machine or all, with a little room left or none. */
     FULL_DISK,

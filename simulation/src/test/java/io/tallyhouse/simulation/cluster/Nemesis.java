@@ -1,5 +1,7 @@
 package io.tallyhouse.simulation.cluster;
 
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.simulation.disk.Drive;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
  */
 public final class Nemesis {
     private static final Duration OPERATOR_DELAY = Duration.ofSeconds(10);
+    private static final TableId ANY_TABLE = new TableId(1, 1, 1);
 
     private final World world;
     private final Chance chance;
@@ -97,12 +100,15 @@ public final class Nemesis {
         switch (fault) {
             case KILL -> crash(victim, () -> kill(victim));
             case POWER_LOSS -> crash(victim, () -> reboot(victim));
-            case POWER_LOSS_OF_ALL ->
-                crash(victim, () -> {
-                    cluster.machines().forEach(this::reboot);
-                    cluster.machines().forEach(this::startLater);
-                });
+            case POWER_LOSS_OF_ALL -> crash(victim, this::rebootAll);
+            case POWER_LOSS_AFTER_STALL -> {
+                long nanos = chance.nanos(50, 500);
+                cluster.machines().forEach(machine -> machine.process().stallDisk(nanos));
+                world.sleep(nanos);
+                rebootAll();
+            }
             case PAUSE -> victim.process().pause(lengthNanos());
+            case PAUSE_THEN_DEAFNESS -> pauseThenDeafen(victim);
             case STALLED_DISK -> victim.process().stallDisk(lengthNanos());
             case FULL_DISK -> (chance.oneIn(3) ? cluster.machines() : List.of(victim)).forEach(this::fill);
             case PARTITION, ONE_WAY_PARTITION -> partition(victim, fault == Fault.PARTITION);
@@ -154,6 +160,30 @@ public final class Nemesis {
         rebooted.add(victim);
         losses++;
         victim.losePower();
+    }
+
+    private void rebootAll() {
+        cluster.machines().forEach(this::reboot);
+        cluster.machines().forEach(this::startLater);
+    }
+
+    /** The workload's clients have mostly left it by the time it wakes, so one more asks it then. */
+    private void pauseThenDeafen(Machine victim) {
+        long nanos = chance.nanos(1_500, 3_000);
+        victim.process().pause(nanos);
+        List<Machine> others =
+                cluster.machines().stream().filter(other -> other != victim).toList();
+        others.forEach(other -> cluster.network().cut(other.id(), victim.id(), Network.Cut.SILENT));
+        world.after(nanos + lengthNanos(), cluster.network()::heal);
+        world.spawn(() -> {
+            world.sleep(nanos);
+            try {
+                cluster.client(chance.pick(others)).settledNaming(ANY_TABLE);
+                cluster.client(victim).naming(ANY_TABLE);
+            } catch (RequestException noAnswer) {
+                world.note(noAnswer.getMessage());
+            }
+        });
     }
 
     private void fill(Machine machine) {
