@@ -21,7 +21,7 @@ final class ApplyQueue {
     private static final long RUN_BYTES = 256 << 10;
     private static final long MAX_BYTES = 16 << 20;
     private static final int OVERHEAD_BYTES = 256;
-    private static final Duration GATHERING = Duration.ofMillis(40);
+    private static final Duration GATHERING = Duration.ofMillis(200);
     private static final Duration STALL = Duration.ofSeconds(2);
 
     private record Committed(Entry entry, long bytes, CompletableFuture<List<ByteString>> replies) {}

@@ -93,6 +93,9 @@ public final class RaftGroup {
     public void receive(String fromNode, Envelope envelope) {
         if (!stopped) {
             inbox.receive(fromNode, envelope);
+            if (envelope.hasAppend()) {
+                timers.heardLeader();
+            }
         }
     }
 

@@ -25,6 +25,7 @@ final class Timers implements RaftNodeExecutor {
     static final int SPEED = 10;
     static final Duration TICK = Duration.ofMillis(50);
     private static final int SPEED_WHEN_LEADER_IS_GONE = 5;
+    private static final long DOUBT_MS = 150;
     private static final int CANDIDACY_MS = 150;
     private static final int MAX_CANDIDACY_FACTOR = 16;
 
@@ -34,6 +35,7 @@ final class Timers implements RaftNodeExecutor {
     /** Starts late enough that a leader never heard has already timed out. */
     private long nowMs = Duration.ofDays(365).toMillis();
 
+    private long heardLeaderMs;
     private int candidacies;
 
     Timers(GroupContext context, Supplier<RaftNodeImpl> node) {
@@ -62,6 +64,10 @@ final class Timers implements RaftNodeExecutor {
         nowMs += elapsedMs * SPEED * (leaderIsGone ? SPEED_WHEN_LEADER_IS_GONE : 1);
     }
 
+    void heardLeader() {
+        heardLeaderMs = nowMs;
+    }
+
     /** All groups tick together, so an idle node wakes once for all of them. */
     Duration untilNextTick() {
         return Duration.ofNanos(
@@ -86,13 +92,21 @@ final class Timers implements RaftNodeExecutor {
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         if (task instanceof LeaderElectionTimeoutTask) {
             scheduleEndOfCandidacy();
-        } else if (task instanceof HeartbeatTask && node.get().state().role() == RaftRole.LEADER) {
-            // Leaders check their majority on the shared tick. Followers keep their own rhythm, or they would all stand
-            // at once.
-            context.loop().schedule(task, TICK.plus(untilNextTick()));
+        } else if (task instanceof HeartbeatTask) {
+            context.loop().schedule(task, untilNextCheck());
         } else if (!(task instanceof LeaderBackoffResetTask)) {
             context.loop().schedule(task, Duration.ofNanos(unit.toNanos(delay) / SPEED));
         }
+    }
+
+    /** While all is well, groups check on the shared tick. Followers in doubt scatter, or they would all stand at once. */
+    private Duration untilNextCheck() {
+        boolean isWell = node.get().state().role() == RaftRole.LEADER
+                || (node.get().getLeaderEndpoint() != null && nowMs - heardLeaderMs < DOUBT_MS * SPEED);
+        return TICK.plus(
+                isWell
+                        ? untilNextTick()
+                        : Duration.ofNanos(Math.floorMod(context.platform().randomLong(), TICK.toNanos())));
     }
 
     /**
