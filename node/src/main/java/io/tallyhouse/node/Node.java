@@ -96,7 +96,7 @@ final class Node implements AutoCloseable {
 
         NodeSecurity secrets = own(new NodeSecurity(config));
         NettyTransport transport =
-                own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls()));
+                own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls(), settings));
 
         transport.setPeers(peerAddresses(List.of(), _ -> false));
         own(new ClockSync(clock, transport, transport::peers));

@@ -22,6 +22,7 @@ import java.util.function.BiFunction;
 final class Peers {
     private static final long SHUN_NANOS = 1_000_000_000;
     private static final int SHUNNED = 1 << 30;
+    private static final int SMALL_WRITE_BYTES = 32 << 10;
     private static final Duration LEAST_CALL_TIMEOUT = Duration.ofSeconds(2);
 
     private static final class Health {
@@ -64,6 +65,7 @@ final class Peers {
                 answer(from, Formats.parse(Request.parser(), bytes)).thenApply(Response::toByteString);
         transport.onCall(Service.STORE_CONTROL, remote);
         transport.onCall(Service.STORE_DATA, remote);
+        transport.onCall(Service.STORE_WRITES, remote);
     }
 
     CompletableFuture<Response> call(String node, Request request) {
@@ -128,6 +130,8 @@ final class Peers {
         return switch (request.getKindCase()) {
             case LOOKUP, REFILL, FENCE, ROLL_CALL, REBUILD -> Service.STORE_CONTROL;
             case PREPARE -> request.getPrepare().getKeysCount() == 1 ? Service.STORE_CONTROL : Service.STORE_DATA;
+            case ACCEPT, OFFER ->
+                request.getSerializedSize() <= SMALL_WRITE_BYTES ? Service.STORE_WRITES : Service.STORE_DATA;
             default -> Service.STORE_DATA;
         };
     }

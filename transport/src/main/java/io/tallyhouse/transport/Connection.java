@@ -3,19 +3,24 @@ package io.tallyhouse.transport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.tallyhouse.model.Failure;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** What both ends of a connection do: parse frames, drain the outbox, and notice a peer that has gone silent. */
+/** What both ends of a connection do: send, call and answer, and notice a peer that has gone silent. */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long SECOND_NANOS = SECONDS.toNanos(1);
 
@@ -23,39 +28,58 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final FrameParser parser = new FrameParser();
     private final Outbox outbox = new Outbox();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final OpenCalls calls = new OpenCalls();
+    private final AtomicInteger beingAnswered = new AtomicInteger();
+    private final Handshake handshake;
+    private final Handlers handlers;
+    private final long gatheringNanos;
     private volatile EventLoop thread;
     private volatile @Nullable Channel authenticatedChannel;
 
-    Connection(EventLoop thread) {
+    Connection(EventLoop thread, Side side) {
+        this.handshake = new Handshake(side.node(), side.run(), side.secret());
+        this.handlers = side.handlers();
+        this.gatheringNanos = side.gathering().toNanos();
         this.thread = thread;
     }
 
     /** Takes a frame that arrived before the peer was authenticated; true if it now is. */
     abstract boolean continueHandshake(Channel channel, Frame frame) throws IOException;
 
-    abstract void receive(Frame frame) throws IOException;
+    abstract String peer();
 
     abstract Service service();
 
-    /** Tells the peer's process from any other that has its id. Known once the peer is authenticated. */
-    abstract long peerRun();
+    final Handshake handshake() {
+        return handshake;
+    }
 
     /** The thread to move to once the peer is authenticated, if this one will not do. */
     Optional<EventLoop> reservedThread() {
         return Optional.empty();
     }
 
-    /** The last word on whether a queued frame is written. */
-    boolean beforeWriting(Frame frame) {
-        return true;
+    /** Any thread. */
+    final void call(ByteString request, CompletableFuture<ByteString> reply) {
+        calls.make(peer(), request, reply, frame -> enqueue(frame, calls.size() - 1 + beingAnswered.get()));
+    }
+
+    /** Fails the open calls. Runs on the I/O thread once the channel has closed. */
+    final void end() {
+        calls.end(peer());
     }
 
     /** Any thread. Frames wait until the handshake is over. False if too many bytes wait already. */
     final boolean enqueue(Frame frame) {
+        return enqueue(frame, 0);
+    }
+
+    /** A frame waits for company only beside other open calls, so a lone caller never waits. */
+    private boolean enqueue(Frame frame, int otherCalls) {
         if (!outbox.offer(frame)) {
             return false;
         }
-        scheduleDrain();
+        scheduleDrain(otherCalls > 0 && service().gathers() ? gatheringNanos : 0);
         return true;
     }
 
@@ -76,10 +100,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     // Even on the I/O thread this waits for the present reads to end, so that their replies share a write.
-    private void scheduleDrain() {
+    private void scheduleDrain(long afterNanos) {
         if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
             try {
-                thread.execute(this::drain);
+                if (afterNanos == 0) {
+                    thread.execute(this::drain);
+                } else {
+                    var _ = thread.schedule(this::drain, afterNanos, NANOSECONDS);
+                }
             } catch (RejectedExecutionException stopping) {
                 drainScheduled.set(false);
             }
@@ -96,12 +124,12 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             outbox.drainTo(channel, this::willWrite);
         } else {
             // This drain was queued before the move, and two threads must not share the outbox.
-            scheduleDrain();
+            scheduleDrain(0);
         }
     }
 
     private boolean willWrite(Frame frame) {
-        boolean wanted = beforeWriting(frame);
+        boolean wanted = frame.kind() != Frame.Kind.CALL || calls.markWritten(frame.callId());
         if (wanted) {
             silence.wrote(frame.kind() == Frame.Kind.HEARTBEAT);
         }
@@ -130,14 +158,40 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 return;
             }
             if (isAuthenticated()) {
-                if (frame.kind() != Frame.Kind.HEARTBEAT) {
-                    silence.read(false);
-                    receive(frame);
-                }
+                silence.read(frame.kind() == Frame.Kind.HEARTBEAT);
+                receive(frame);
             } else if (continueHandshake(context.channel(), frame)) {
                 reservedThread()
                         .ifPresentOrElse(home -> moveTo(home, context.channel()), () -> open(context.channel()));
             }
+        }
+    }
+
+    private void receive(Frame frame) throws IOException {
+        switch (frame.kind()) {
+            case HEARTBEAT -> {}
+            case MESSAGE -> handlers.deliver(peer(), service(), frame.payload());
+            case CALL -> answer(frame.callId(), frame.payload());
+            case REPLY, FAILURE -> calls.answer(frame);
+            case HANDSHAKE -> throw new ProtocolException("the handshake is over");
+        }
+    }
+
+    private void answer(long callId, ByteString request) {
+        beingAnswered.incrementAndGet();
+        handlers.answer(
+                peer(),
+                service(),
+                request,
+                reply -> reply(new Frame(Frame.Kind.REPLY, callId, reply)),
+                problem -> reply(Frame.failure(callId, problem)));
+    }
+
+    private void reply(Frame reply) {
+        int others = beingAnswered.decrementAndGet() + calls.size();
+        if (!enqueue(reply, others)) {
+            enqueue(Frame.failure(
+                    reply.callId(), Failure.UNKNOWN.because("too many replies are waiting for " + peer())));
         }
     }
 
@@ -151,7 +205,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void open(Channel channel) {
         authenticatedChannel = channel;
-        scheduleDrain();
+        scheduleDrain(0);
         checkSilenceNextSecond(channel);
     }
 
@@ -176,7 +230,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public final void channelWritabilityChanged(ChannelHandlerContext context) {
         if (context.channel().isWritable()) {
-            scheduleDrain();
+            scheduleDrain(0);
         }
     }
 

@@ -2,7 +2,6 @@ package io.tallyhouse.transport;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +24,7 @@ final class Link {
     private final String peer;
     private final HostAndPort address;
     private final Service service;
-    private final Supplier<Handshake> handshakes;
-    private final Handlers handlers;
+    private final Side side;
     private final Runnable onEnd;
     private final Tls tls;
     private final EventLoop thread;
@@ -38,22 +35,13 @@ final class Link {
     private volatile boolean connected;
     private volatile String lastLogged = "";
 
-    Link(
-            String peer,
-            HostAndPort address,
-            Service service,
-            Supplier<Handshake> handshakes,
-            Handlers handlers,
-            Runnable onEnd,
-            Tls tls,
-            IoThreads threads) {
-        this.handlers = handlers;
+    Link(String peer, HostAndPort address, Service service, Side side, Runnable onEnd, Tls tls, IoThreads threads) {
         this.onEnd = onEnd;
         this.tls = tls;
         this.peer = peer;
         this.address = address;
         this.service = service;
-        this.handshakes = handshakes;
+        this.side = side;
         this.thread = threads.reservedFor(service).orElseGet(threads::next);
         this.bootstrap = threads.dialler(thread);
         // The peer is not yet known to be down, so messages may wait for the first attempt.
@@ -63,24 +51,19 @@ final class Link {
         dialler.start();
     }
 
-    /** Sends on {@code preferred}, a connection that was accepted, if that leads to the same process as this link. */
-    void send(ByteString message, @Nullable Connection preferred) {
+    /**
+     * Null while the peer is known to be down. Otherwise {@code preferred}, a connection that was accepted, if that leads
+     * to the same process as this link's own.
+     */
+    @Nullable
+    Connection connection(@Nullable Connection preferred) {
         Connection own = usable;
-        if (own != null) {
-            Connection chosen = preferred != null && own.isAuthenticated() && preferred.peerRun() == own.peerRun()
-                    ? preferred
-                    : own;
-            chosen.enqueue(new Frame(Frame.Kind.MESSAGE, 0, message));
-        }
-    }
-
-    void call(ByteString request, CompletableFuture<ByteString> reply) {
-        DialledConnection connection = usable;
-        if (connection == null) {
-            reply.completeExceptionally(Calls.unreachable(peer));
-        } else {
-            connection.call(request, reply);
-        }
+        return own != null
+                        && preferred != null
+                        && own.isAuthenticated()
+                        && preferred.handshake().peerRun() == own.handshake().peerRun()
+                ? preferred
+                : own;
     }
 
     boolean isConnected() {
@@ -108,7 +91,7 @@ final class Link {
     }
 
     private DialledConnection newConnection() {
-        return new DialledConnection(thread, handshakes.get(), peer, service, handlers, connection -> {
+        return new DialledConnection(thread, side, peer, service, connection -> {
             usable = connection;
             connected = true;
             logChange("connected");
@@ -140,7 +123,8 @@ final class Link {
         var _ = channel.closeFuture().addListener(_ -> {
             usable = null;
             connected = false;
-            endReason.complete(connection.end());
+            connection.end();
+            endReason.complete(connection.endReason());
             if (connection.isAuthenticated()) {
                 onEnd.run();
             }

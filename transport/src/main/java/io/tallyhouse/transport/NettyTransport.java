@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -20,6 +21,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The transport over TCP. Each node dials every peer once for each service, and is answered on that connection. */
 public final class NettyTransport implements Transport, AutoCloseable {
@@ -29,33 +32,31 @@ public final class NettyTransport implements Transport, AutoCloseable {
         }
     }
 
+    private record Lane(String node, Service service) {}
+
     private final String self;
-    private final long run = new SecureRandom().nextLong();
-    private final ClusterSecret secret;
+    private final Side side;
     private final Tls tls;
     private final IoThreads threads = new IoThreads();
     private final Executor selfThread = threads.next();
     private final Handlers handlers = new Handlers();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
-    /**
-     * By node. Raft's messages between two nodes use one connection both ways, the one that the lesser id dialled, so
-     * that TCP's acknowledgements ride on them and need no packets of their own.
-     */
-    private final Map<String, Connection> twoWay = new ConcurrentHashMap<>();
-
+    private final Map<Lane, Connection> acceptedTwoWay = new ConcurrentHashMap<>();
     private final Channel listener;
 
-    /** Without TLS. */
+    /** Without TLS, and with the default settings. */
     public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret) throws IOException {
-        this(self, listenAddress, secret, Tls.NONE);
+        this(self, listenAddress, secret, Tls.NONE, Settings.DEFAULTS);
     }
 
     /** Starts listening; port 0 picks a free one. */
-    public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls)
+    public NettyTransport(
+            String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls, Settings settings)
             throws IOException {
         this.tls = tls;
         this.self = self;
-        this.secret = secret;
+        this.side = new Side(
+                self, new SecureRandom().nextLong(), secret, handlers, settings.get(TransportSettings.GATHERING));
         ChannelFuture bound = threads.acceptor()
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -118,9 +119,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public void send(String node, Service service, ByteString message) {
         Calls.checkSize(message);
-        Link link = linksTo(node).get(service);
-        if (link != null) {
-            link.send(message, service == Service.RAFT ? twoWay.get(node) : null);
+        Connection connection = connectionTo(node, service);
+        if (connection != null) {
+            connection.enqueue(new Frame(Frame.Kind.MESSAGE, 0, message));
         } else if (node.equals(self)) {
             runHere(() -> handlers.deliver(self, service, message));
         }
@@ -130,9 +131,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
     public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
         Calls.checkSize(request);
         CompletableFuture<ByteString> reply = Calls.replyWithin(timeout, node);
-        Link link = linksTo(node).get(service);
-        if (link != null) {
-            link.call(request, reply);
+        Connection connection = connectionTo(node, service);
+        if (connection != null) {
+            connection.call(request, reply);
         } else if (!node.equals(self)
                 || !runHere(
                         () -> handlers.answer(self, service, request, reply::complete, reply::completeExceptionally))) {
@@ -169,11 +170,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return peer == null ? Map.of() : peer.links();
     }
 
+    private @Nullable Connection connectionTo(String node, Service service) {
+        Link link = linksTo(node).get(service);
+        return link == null
+                ? null
+                : link.connection(service.isTwoWay() ? acceptedTwoWay.get(new Lane(node, service)) : null);
+    }
+
     private Peer dial(String node, HostAndPort address) {
         Map<Service, Link> links = new EnumMap<>(Service.class);
         for (Service service : Service.values()) {
             Runnable onEnd = service == Service.WATCHED ? () -> resetLinks(node, address) : () -> {};
-            links.put(service, new Link(node, address, service, this::handshake, handlers, onEnd, tls, threads));
+            links.put(service, new Link(node, address, service, side, onEnd, tls, threads));
         }
         return new Peer(address, links);
     }
@@ -182,6 +190,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Peer peer = peers.get(node);
         if (peer != null && peer.address().equals(address)) {
             peer.links().values().forEach(Link::reset);
+            Stream.of(Service.values())
+                    .flatMap(service -> Stream.ofNullable(acceptedTwoWay.get(new Lane(node, service))))
+                    .forEach(Connection::close);
         }
     }
 
@@ -189,24 +200,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
         tls.securePeer(channel);
         channel.pipeline()
                 .addLast(new AcceptedConnection(
-                        channel.eventLoop(),
-                        threads,
-                        handshake(),
-                        handlers,
-                        connection -> authenticated(connection, channel)));
+                        channel.eventLoop(), threads, side, connection -> authenticated(connection, channel)));
     }
 
     private void authenticated(AcceptedConnection connection, Channel channel) {
         String node = connection.peer();
         linksTo(node).values().forEach(Link::peerSeen);
-        if (connection.service() == Service.RAFT && node.compareTo(self) < 0) {
-            twoWay.put(node, connection);
-            var _ = channel.closeFuture().addListener(_ -> twoWay.remove(node, connection));
+        if (connection.service().isTwoWay() && node.compareTo(self) < 0) {
+            Lane lane = new Lane(node, connection.service());
+            acceptedTwoWay.put(lane, connection);
+            var _ = channel.closeFuture().addListener(_ -> acceptedTwoWay.remove(lane, connection));
         }
-    }
-
-    private Handshake handshake() {
-        return new Handshake(self, run, secret);
     }
 
     // Never on the caller's stack, so that a handler cannot re-enter a caller that holds a lock.

@@ -20,6 +20,8 @@ public enum Service {
     CLUSTER(7),
     /** What tenants have used on each node. */
     USAGE(8),
+    /** Small objects and deletes on their way to their holders, whose replies are small too. */
+    STORE_WRITES(9),
     /** Readings of wall clocks. */
     CLOCK(20);
 
@@ -34,6 +36,19 @@ public enum Service {
 
     int wireId() {
         return wireId;
+    }
+
+    /**
+     * Whether two nodes use one connection both ways, the one that the lesser id dialled. Then one write takes all that
+     * is for the peer, and TCP's acknowledgements ride on it. It suits a service that sends little at a time.
+     */
+    boolean isTwoWay() {
+        return this == RAFT || this == STORE_WRITES;
+    }
+
+    /** Whether a frame may wait for others. Raft has its own way to gather, and a commit waits for the rest. */
+    boolean gathers() {
+        return this == STORE_WRITES;
     }
 
     static Service fromWireId(int wireId) throws ProtocolException {

@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.RequestException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,12 +41,7 @@ class ConversationFuzzTest {
                 handlers.onMessage(service, (from, _) -> heard.add(from + " " + service));
             }
             dialled = new DialledConnection(
-                    dialler.eventLoop(),
-                    new Handshake("a", 1, diallersSecret),
-                    "b",
-                    Service.QUERY,
-                    new Handlers(),
-                    _ -> {});
+                    dialler.eventLoop(), side("a", diallersSecret, new Handlers()), "b", Service.QUERY, _ -> {});
             dialler.pipeline().addLast(dialled);
             acceptor.register();
             acceptor.pipeline().addLast(accepted(acceptor, handlers)).fireChannelActive();
@@ -122,7 +118,11 @@ class ConversationFuzzTest {
     }
 
     private static AcceptedConnection accepted(Channel channel, Handlers handlers) {
-        return new AcceptedConnection(channel.eventLoop(), THREADS, new Handshake("b", 1, SECRET), handlers, _ -> {});
+        return new AcceptedConnection(channel.eventLoop(), THREADS, side("b", SECRET, handlers), _ -> {});
+    }
+
+    private static Side side(String node, ClusterSecret secret, Handlers handlers) {
+        return new Side(node, 1, secret, handlers, Duration.ZERO);
     }
 
     private static byte[] damaged(byte[] sent, Random random) {

@@ -10,10 +10,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Settings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,42 @@ class NettyTransportTest extends TransportContract {
             await().until(() -> real.get() + stray.get() == 2);
         }
         assertThat(stray).hasValue(0);
+    }
+
+    /** "b" calls on the connection that "a" dialled. */
+    @Test
+    void aCallOnAnAcceptedConnectionIsAnsweredOrCutOff() {
+        CompletableFuture<ByteString> arrived = new CompletableFuture<>();
+        a.onCall(Service.STORE_WRITES, (_, request) -> {
+            if (request.isEmpty()) {
+                arrived.complete(request);
+                return new CompletableFuture<>();
+            }
+            return CompletableFuture.completedFuture(request);
+        });
+        await().until(() -> a.isConnected("b") && b.isConnected("a"));
+
+        CompletableFuture<ByteString> open = b.call("a", Service.STORE_WRITES, ByteString.EMPTY, Duration.ofHours(1));
+        assertThat(b.call("a", Service.STORE_WRITES, PING, PATIENCE).join()).isEqualTo(PING);
+        arrived.join();
+        stop("a");
+
+        assertThat(failureOf(open).failure()).isEqualTo(Failure.UNKNOWN);
+    }
+
+    @Test
+    void aLoneCallerNeverWaitsForCompany() throws IOException {
+        Settings hour = new Settings(Map.of(TransportSettings.GATHERING.key(), "3600000000"));
+        try (NettyTransport c = new NettyTransport("c", loopback(0), SECRET, Tls.NONE, hour);
+                NettyTransport d = new NettyTransport("d", loopback(0), SECRET, Tls.NONE, hour)) {
+            c.setPeers(Map.of("d", "127.0.0.1:" + d.port()));
+            d.onCall(Service.STORE_WRITES, ECHO);
+
+            for (int call = 0; call < 100; call++) {
+                assertThat(c.call("d", Service.STORE_WRITES, PING, PATIENCE).join())
+                        .isEqualTo(PING);
+            }
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.cluster.ClusterNode;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.LocalCluster;
@@ -48,7 +49,8 @@ public final class CatalogPeer implements AutoCloseable {
                 ID,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 config.secret(),
-                config.loadTls().map(Tls.class::cast).orElse(Tls.NONE));
+                config.loadTls().map(Tls.class::cast).orElse(Tls.NONE),
+                Settings.DEFAULTS);
         directory = Files.createTempDirectory(Files.createDirectories(scratch), ID);
         transport.setPeers(
                 config.members().stream().collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress)));

@@ -14,6 +14,7 @@ import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.s3.S3Settings;
+import io.tallyhouse.transport.TransportSettings;
 import io.tallyhouse.worker.WorkerSettings;
 import io.tallyhouse.worker.ingest.IngestSettings;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ public final class KnownSettings {
                     NodeSettings.ALL,
                     ClusterSettings.ALL,
                     AdmissionSettings.ALL,
+                    TransportSettings.ALL,
                     ReplicationSettings.ALL,
                     StoreSettings.ALL,
                     S3Settings.ALL,
