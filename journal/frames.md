@@ -17,7 +17,7 @@ What they showed of the old code:
 
 - No message only carried a commit index, and groups' heartbeats already shared packets. We had expected to gain there.
 - A commit made 3.8 messages in 3.3 writes, and 1.9 syncs.
-- **TCP answered nearly every write with a packet of its own.** Appends went on the connection that the leader had dialled, and
+- **TCP added packets of its own.** Appends went on the connection that the leader had dialled, and
   their answers on the one that the follower had dialled. Linux delays an acknowledgement only where it has seen data go back.
 - A command found its group's entry in flight about 3 times in 10, and then waited for up to a round trip and a sync.
 
@@ -56,6 +56,52 @@ The rows are `replication.round-gap-us` and `replication.spare-gap-us`; 1 turns 
 into it, so only real machines can say what spares cost there. When the chosen follower stalls, a commit takes up to 3 ms more than it would
 on the better of two.
 
+On three nodes a link is busier, and rounds do more. On loopback they cost some of the tail, since a spare is then many syncs behind:
+
+| model, before and after | writes | syncs | p50 | p99 |
+|---|---|---|---|---|
+| 24 groups, 10,000/s, 1.8 ms apart | 1.86, 1.31 | 0.80, 0.58 | 3.34, 2.71 | 6.65, 5.64 |
+| 24 groups, 30,000/s, 0.1 ms apart, a tenth of the waits | 1.57, 0.46 | 0.32, 0.25 | 0.88, 1.00 | 1.78, 2.49 |
+| one group, 20,000/s, 1.8 ms apart | 0.09, 0.17 | 0.06, 0.14 | 3.56, 2.81 | 5.53, 5.57 |
+
+The loop, at a node's rate at `peak`, with 0.85 ms added to each message and the log on tmpfs, two runs each on a busy machine:
+
+| for each commit | packets, with TCP's own | syncs | wake-ups | CPU of the Raft and log threads, µs |
+|---|---|---|---|---|
+| before | 4.7, 4.6 | 2.3, 2.3 | 7.0, 6.7 | 331, 305 |
+| after | 2.8, 2.3 | 1.4, 1.2 | 5.3, 3.9 | 290, 269 |
+
+The CPU fell less than the counts, and by little more than that machine's noise. It includes the timers that add the delay. The busier the machine, the more
+both versions batch, and the second run after the change met the busiest.
+
+## Followers' runs
+
+At 139 commits a second a group, 40 ms gathers only five commands for a follower to apply, so most of a run is cold. With 200 ms, two followers together
+cost 0.74 of what the leader's applying does, against 1.06, in the loop with commands like commits. A run still starts at 256 KiB, which bounds what a new
+leader must first apply.
+
+## Small uploads
+
+The store's calls for small writes now have a connection of their own, which is used both ways, so one write takes a node's calls and its replies.
+Beside other open calls, a frame waits up to `transport.gathering-us`. Waiting from the first frame on batches better than keeping a gap, at
+1 / (g + 1 / r) writes a second, and the commit's wait does not include it. We counted two nodes that call each other with 1,300 bytes and answer after 2 ms:
+
+| for each call | packets at 1,111 calls/s, a pair's rate at `peak` | at 6,667/s | at 30,000/s | transport's CPU at those rates, µs |
+|---|---|---|---|---|
+| a connection each way, as before | 2.37 | 1.59 | 0.73 | 189, 68, 32 |
+| one both ways | 2.27 | | | 167 |
+| **and 0.5 ms** | **1.46** | **0.45** | **0.16** | **186, 45, 16** |
+| and 1 ms | 1.09 | | | 150 |
+
+An upload makes two calls, so at `peak` this saves about 1.8 packets, and adds up to 1 ms to the upload. At that rate the timer costs as much CPU as the
+writes that it saves. Bulk bytes keep a connection each way, so that neither direction waits for the other's thread.
+
+## A dead machine
+
+In the model, the 30 groups of a node that falls silent have new leaders after 0.98 to 1.21 s (before: 1.11 to 1.36). With
+`replication.leader-timeout-ms` at 500 that is 0.48 to 0.69 s, and at 400 it is 0.38 to 0.43. The default stays at 1,000. A follower cannot tell a dead machine
+from a starved one, each needless election makes commits unknown, and we have not counted those on full machines.
+
 ## MicroRaft stays, but no longer sends
 
 A core of our own would have been about 600 lines, and would have replaced as many of adapter. But the recovery rules were tuned against MicroRaft's
@@ -72,11 +118,21 @@ Each of nine services has two connections to each peer, and each end sent a hear
 to every peer, or 936 among 27. Now one connection a peer has constant heartbeats, and its end closes the others. Those are checked only after they have
 carried something, and otherwise every 20 s. Trusting the one connection alone would have been simpler, but a path can fail for a single connection.
 
+Followers also check their leader on the tick that all groups share, and scatter only once it is silent. The wheel for calls' timeouts turns every 50 ms, not 10.
+In the loop, an idle node of three with 24 groups went from 156 packets and 216 wake-ups a second to 74 and 97. Its CPU stayed near 2% of a core: each group
+still has a heartbeat and a tick of its own, so that CPU grows with the groups, though the packets do not.
+
+## The simulation's aim
+
+After these changes, the planted read without a majority was first caught by seed 279 of 300, and the acknowledgement before the sync by seed 114. Both had
+always needed luck. Two new faults aim at them: every disk stalls and then loses power, and a node wakes from a pause unable to hear. The second caught nothing
+in 100 seeds, because the clients had left that node by then, so it now brings a client of its own. They catch the two bugs in 11 of 100 seeds and 2 of 40.
+
 ## Not built
 
 | option | why not |
 |---|---|
-| The store's messages in Raft's packets | They can share one only by waiting for it. The store now sends a small upload to one other node, and the third copies many to a message, so by the formula above 0.5 ms of waiting each way would save about one packet a write. It would also run the store's handlers, which read its index, on the Raft thread. |
+| The store's messages in Raft's packets | By the formulas it would save about 0.7 packets more a write. But the store's handlers would run on the Raft thread, ahead of commits, or need a wake-up more. |
 | Spares only when a commit is late | It would save about 0.5 writes a commit. But lateness shows only after 3 ms, and on a timer, so a stall would cost 3 ms more than it does now. |
 | Acknowledging from the log's thread | Netty writes to a socket only on its own thread. |
 | Fewer, larger groups | Rounds already share the packets and syncs. A group's commands are applied one after another, so fewer groups would lower the highest rate. |

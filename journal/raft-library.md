@@ -44,7 +44,7 @@ here before changing its version.
 | A follower stops at its own removal, even if later entries add it again | We cut an append there, and the replica rejoins as a new member. |
 | A removed member is not told | A replica without a leader probes its peers. |
 | An entry appended while a read's empty append is in flight is not sent when that is answered | We send it then; see below. |
-| No pipelining | One entry in flight; commands that arrive meanwhile share the next. |
+| No pipelining | At first one entry in flight. Now we [make all appends ourselves](frames.md), which also replaced the three patches above for mismatches and empty appends. |
 
 ## Snapshots
 
