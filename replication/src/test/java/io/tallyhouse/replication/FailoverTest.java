@@ -223,6 +223,30 @@ class FailoverTest {
         }
     }
 
+    /** Its log is whole, but it would serve nothing until it had applied it. */
+    @Test
+    void leadershipIsNotHandedToANodeWhoseRowsAreBehind() {
+        cluster.node("c").platform.applies.shut();
+        cluster.propose("a", "x".repeat(2 << 20));
+        cluster.propose("a", "after it, which says that it is committed");
+        for (int rollCall = 0; rollCall < 2; rollCall++) {
+            TestCluster.eventually()
+                    .until(() -> cluster.node("a")
+                            .replicas()
+                            .status(TestCluster.GROUP)
+                            .join()
+                            .filter(Replicas.Status::healthy)
+                            .isPresent());
+        }
+
+        assertThat(ReplicationTest.failureOf(cluster.node("a").replicas().transferLeadership(TestCluster.GROUP, "c")))
+                .isEqualTo(Failure.UNAVAILABLE);
+        assertThat(cluster.node("a").groups().ledHere()).contains(TestCluster.GROUP);
+
+        cluster.node("c").platform.applies.open();
+        cluster.makeLeader("c");
+    }
+
     @Test
     void leadershipIsNotHandedToANodeThatIsDown() throws IOException {
         cluster.node("c").crash();

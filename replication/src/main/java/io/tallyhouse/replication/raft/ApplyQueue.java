@@ -22,9 +22,11 @@ final class ApplyQueue {
     private static final long MAX_BYTES = 16 << 20;
     private static final int OVERHEAD_BYTES = 256;
     private static final Duration GATHERING = Duration.ofMillis(200);
+    private static final long BEHIND_BYTES = 4 * RUN_BYTES;
+    private static final Duration BEHIND = Duration.ofSeconds(1);
     private static final Duration STALL = Duration.ofSeconds(2);
 
-    private record Committed(Entry entry, long bytes, CompletableFuture<List<ByteString>> replies) {}
+    private record Committed(Entry entry, long bytes, long addedNanos, CompletableFuture<List<ByteString>> replies) {}
 
     private final GroupContext context;
     private final RowStore rows;
@@ -52,8 +54,11 @@ final class ApplyQueue {
 
     /** The replies to the entry's commands; they never come if the queue is closed first. */
     CompletableFuture<List<ByteString>> add(Entry entry, boolean awaited) {
-        Committed committed =
-                new Committed(entry, (long) entry.getSerializedSize() + OVERHEAD_BYTES, new CompletableFuture<>());
+        Committed committed = new Committed(
+                entry,
+                (long) entry.getSerializedSize() + OVERHEAD_BYTES,
+                context.platform().nanoTime(),
+                new CompletableFuture<>());
         synchronized (this) {
             waiting.add(committed);
             bytes += committed.bytes();
@@ -81,6 +86,13 @@ final class ApplyQueue {
     /** The rows are so far behind that no more entries should be taken. */
     synchronized boolean isBacklogged() {
         return bytes > MAX_BYTES;
+    }
+
+    /** More waits than gathering explains, as while the log is replayed after a start. */
+    synchronized boolean isBehind() {
+        return bytes > BEHIND_BYTES
+                || (!waiting.isEmpty()
+                        && context.platform().nanoTime() - waiting.getFirst().addedNanos() > BEHIND.toNanos());
     }
 
     /** The rows' disk hangs, or their threads are starved; another replica should lead. */

@@ -8,10 +8,13 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.replication.wire.Member;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,16 +30,28 @@ final class Followers {
     private final GroupContext context;
     private final Supplier<RaftNodeImpl> node;
     private final Map<RaftEndpoint, Long> answerNanos = new HashMap<>();
+    private final Set<RaftEndpoint> withRowsBehind = new HashSet<>();
 
     Followers(GroupContext context, Supplier<RaftNodeImpl> node) {
         this.context = context;
         this.node = node;
     }
 
-    void answered(RaftEndpoint follower) {
+    void answered(RaftEndpoint follower, boolean rowsBehind) {
+        if (rowsBehind) {
+            withRowsBehind.add(follower);
+        } else {
+            withRowsBehind.remove(follower);
+        }
         if (answerNanos.put(follower, context.platform().nanoTime()) == null) {
             answerNanos.keySet().retainAll(node.get().state().members());
+            withRowsBehind.retainAll(node.get().state().members());
         }
+    }
+
+    /** As of its last answer. As leader it would serve nothing until it had applied its log. */
+    boolean hasRowsBehind(RaftEndpoint follower) {
+        return withRowsBehind.contains(follower);
     }
 
     boolean answers(RaftEndpoint follower) {
@@ -92,13 +107,16 @@ final class Followers {
         }
     }
 
+    /** Those that could lead soonest come first. */
     private List<Member> withLeader(Predicate<RaftEndpoint> followers) {
         RaftState state = node.get().state();
         return state.leaderState() == null
                 ? List.of()
                 : Stream.concat(
                                 Stream.of(state.localEndpoint()),
-                                state.remoteMembers().stream().filter(followers))
+                                state.remoteMembers().stream()
+                                        .filter(followers)
+                                        .sorted(Comparator.comparing(this::hasRowsBehind)))
                         .map(Models::member)
                         .toList();
     }

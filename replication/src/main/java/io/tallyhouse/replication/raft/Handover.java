@@ -45,6 +45,7 @@ final class Handover {
                         member.getNode().equals(target) && !context.disks().isFull(target))
                 .map(Models::endpoint)
                 .filter(node.getCommittedMembers()::isVotingMember)
+                .filter(voter -> !followers.hasRowsBehind(voter) || noVoterIsReady())
                 .findFirst();
         if (successor.isEmpty() || underWay) {
             return completedFuture(refusal(target));
@@ -57,6 +58,14 @@ final class Handover {
             underWay = false;
             return done ? Replies.redirect(target) : refusal(target);
         });
+    }
+
+    /** A leader that must go then has no better choice. */
+    private boolean noVoterIsReady() {
+        return followers.caughtUp().stream()
+                .map(Models::endpoint)
+                .filter(node.state().remoteVotingMembers()::contains)
+                .allMatch(followers::hasRowsBehind);
     }
 
     private void poll(RaftEndpoint successor, long startNanos, CompletableFuture<Boolean> steppedDown) {

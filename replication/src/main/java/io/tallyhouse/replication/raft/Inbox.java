@@ -55,7 +55,7 @@ final class Inbox {
             return;
         }
         if (envelope.hasAppendedThrough() || envelope.hasMismatch()) {
-            followers.answered(sender);
+            followers.answered(sender, envelope.getRowsBehind());
             feeds.answered(sender, envelope, () -> node.handle(message));
         } else {
             node.handle(message);

@@ -27,9 +27,16 @@ final class Outbox implements io.microraft.transport.Transport {
     private final GroupContext context;
     private final long generation;
     private final Supplier<RaftNodeImpl> node;
+    private final ApplyQueue applying;
     private final BooleanSupplier mayCampaign;
 
-    Outbox(GroupContext context, long generation, Supplier<RaftNodeImpl> node, BooleanSupplier mayCampaign) {
+    Outbox(
+            GroupContext context,
+            long generation,
+            Supplier<RaftNodeImpl> node,
+            ApplyQueue applying,
+            BooleanSupplier mayCampaign) {
+        this.applying = applying;
         this.context = context;
         this.generation = generation;
         this.node = node;
@@ -90,6 +97,7 @@ final class Outbox implements io.microraft.transport.Transport {
         return switch (message) {
             case AppendEntriesSuccessResponse response ->
                 envelope.setAppendedThrough(response.getLastLogIndex())
+                        .setRowsBehind(applying.isBehind())
                         .setQuerySequence(response.getQuerySequenceNumber())
                         .setFlowSequence(response.getFlowControlSequenceNumber());
             case AppendEntriesFailureResponse response ->

@@ -59,7 +59,7 @@ public final class RaftGroup {
         this.applying = new ApplyQueue(
                 context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
         this.applier = new Applier(applying, rows.applied().getMembers(), this::node);
-        Outbox outbox = new Outbox(context, rows.applied().getGeneration(), this::node, this::mayCampaign);
+        Outbox outbox = new Outbox(context, rows.applied().getGeneration(), this::node, applying, this::mayCampaign);
         this.feeds = new Feeds(context, this::node, outbox, new CatchUp(context, this::node, followers));
         LogStore store = new LogStore(context, this::node, feeds);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
