@@ -102,6 +102,13 @@ In the model, the 30 groups of a node that falls silent have new leaders after 0
 `replication.leader-timeout-ms` at 500 that is 0.48 to 0.69 s, and at 400 it is 0.38 to 0.43. The default stays at 1,000. A follower cannot tell a dead machine
 from a starved one, each needless election makes commits unknown, and we have not counted those on full machines.
 
+## A handover to a node that could not serve
+
+Torture on a starved machine showed one shard refusing everything for 13 s after each restart of its preferred leader. We suspected a lost wake-up in the new
+rounds. A thread dump showed the new leader applying instead: its log was whole as soon as it started, so the balancer handed it the shard while it was still
+replaying that log. A follower's answers now say whether it has over 1 s or 1 MiB left to apply, and it is then passed over. If no voter is ready the handover
+goes ahead, since a leader that is stopping has no better choice. An election can still pick such a node.
+
 ## MicroRaft stays, but no longer sends
 
 A core of our own would have been about 600 lines, and would have replaced as many of adapter. But the recovery rules were tuned against MicroRaft's
