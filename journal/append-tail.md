@@ -13,10 +13,10 @@ On nine machines that life cost each of three replicas about 330 µs of applying
 one shard with a node's share of memory, and 1,250 tables that each get a file of 10 columns and a key every 3 s of a clock that runs
 as fast as the shard can. It counts the CPU of the thread inside each request, and of RocksDB's own threads.
 
-    FileLifeBenchmark DIRECTORY 1250 1000 3600 1400 300
+    FileLifeBenchmark DIRECTORY 1250 1000 3600 1400 300 0
 
 That keeps 1,000 snapshots and an hour of keys, warms up for 70 minutes of that clock, and counts 375,000 files. The machine was busy,
-at a load average of 50 to 150 on 32 cores. The counts of rows are exact, but the CPU of one commit's code varied by a fifth between
+at a load average of 50 to 150 on 32 cores. The counts of rows are exact, but the CPU of the same code varied by a quarter between
 runs, so trust no smaller difference. Each figure is one run. A loop keeps code warm, which a real node does not.
 
 | before, for each file | CPU, µs | gets | writes | bytes |
@@ -29,7 +29,7 @@ runs, so trust no smaller difference. Each figure is one run. A loop keeps code 
 | RocksDB's own threads | 190 | | | |
 | in all | 440 | 12.8 | 23.9 | 2,403 |
 
-We had expected parsing to matter most, since it was a third of the samples on the cluster. In the loop it is under a tenth. **Rows are
+We had expected parsing to matter most, since it was a third of the samples on the cluster. In the loop it is about a tenth. **Rows are
 the cost:** about 3 µs to write one, 10 to 25 µs to get one that has left the memtable, 100 µs or more to seek among sorted runs that
 are not cached, and more again each time RocksDB rewrites it. So the design counts rows first.
 
@@ -74,7 +74,33 @@ Listings of changes pass stored bytes through, and can leave the statistics out.
 
 ## What each change gained
 
-RESULTS
+Microseconds for each file, on one replica. Other work changed the tuning of RocksDB and maintenance's requests meanwhile, so the rows say
+what each run had. *No cascade* means that deletes no longer push every flush down to the bottom level (`866742e`).
+
+| | writes | applying | reads | RocksDB's threads | in all |
+|---|---|---|---|---|---|
+| before (`d3037ec`) | 23.9 | 196 | 54 | 190 | 440 |
+| the tail and runs (`cba5586`) | 10.8 | 105 | 48 | 109 | 261 |
+| before, with no cascade | 23.9 | 149 | 43 | 124 | 315 |
+| the tail, runs and keys in order (`4383ac5`), with no cascade | 8.8 | 78 | 37 | 50 | 165 |
+| and columns as bytes, one read before a search by age, and batched maintenance (`5f0a8a0`) | 9.1 | 69 | 22 | 39 | 130 |
+
+So this design about halves the cost, and leaves a replica at **108 µs where the limit is 40**. The third row's applying should equal the
+first's, which shows how much a busy machine moves these figures. We could not tell the gain of columns as bytes from that noise. Of the
+last 69 µs, the append is 44, the compaction's commit 7, expiring and dooming 15, and forgetting 3.
+
+With 400 files in an idle table beside each busy one, the total was 137. With 30 s of snapshots and keys, it went from 374 to 99.
+
+On nine machines at `peak`, in one node's profile of `5465721`, applying and the shards' reads were 14% of 3.44 ms a write, or about 0.47 ms
+where they had been 1.29. RocksDB's threads were about 0.15 ms where they had been 0.43. That commit has many other changes.
+
+## Tried, and not kept
+
+| | what we saw | why not |
+|---|---|---|
+| RocksDB's single delete for entries and snapshots, which vanishes with its row (`173bc1f`) | Its threads took 42 µs against 50 in one pair of runs, but 46 against 41 beside idle tables. Listings cost the same. | We had expected listings to drown in tombstones. There was no gain to set against a row that comes back if the rule is ever broken. |
+| Whole filters in place of partitioned ones | An append took 29 and 35 µs, against 43. | At full size the filters would take about 450 MB of the cache, and each miss would read some 600 KB. |
+| Blob files for values of 4 KB or more, tried with the two above | The rows took 326 MB against 506, and RocksDB's threads 37 µs against 42. | One run that a hold keeps for a day would keep its whole blob file. We did not try their collection. |
 
 ## What it costs
 
@@ -96,8 +122,14 @@ RESULTS
 
 `TableModelTest` now also merges many files, uses keys in and out of order, leaves collections half done, and compares changes and the
 audit's list of objects with its model. `LongTailTest` runs histories of thousands of commits, to reach each limit of the tail.
-MUTANTS
+We planted ten faults, one at a time. The tests caught eight, one of them by never ending. One more needed a new test, of a tail that is
+half settled. The last showed a condition to be redundant, and it was removed.
 
 ## What is left
 
-LEFT
+- **An append is still three rows and the table's own, not one record.** Its 44 µs are about a third writing them, a quarter looking for the
+  path, and a third the code itself, in which no part stands out.
+- Dropping the rows of paths, or joining the snapshot's row to the entry, would each save two writes: by our estimate 15 to 20 µs. Both
+  together would still not reach 40.
+- A turn of compaction reads the tail twice on the leader, for the changes and for the listing, and once more on each replica.
+- Only a replace of one command makes a run, so one of over 255 files does not. Nor do files that found the tail full, or were settled first.
