@@ -93,6 +93,10 @@ row. **Nine seeds failed.** The seven that were not simply left out pass on `fa0
 | 10138, 10671 | A `not-starts-with` skipped a `truncate` partition. | PyIceberg's; now left out. |
 | 10911 | PyIceberg missed rows of a null struct, for `is-null` on a field that had been required. | PyIceberg's. It binds the filter again to each file's schema, where the field is still required, and `is-null` becomes false. Its plan is right. Shown with no server, and left out only for its scans, and only for rows whose struct is null. |
 
+In the next run, from seed 20000 on, seed 20089 had PyIceberg append under an identity partition of 150 `é`. It escapes the value into the file's key,
+which passed the 1,024 bytes that we and S3 allow, and the upload was refused with that reason. The test now accepts that refusal, for a key of that
+length only, and goes on to check that nothing changed.
+
 ## What is left out for PyIceberg
 
 `PyIcebergLimits` has these cases, and a run counts each. `test_pyiceberg_faults.py` shows the faults with no server, and fails when an upgrade

@@ -44,9 +44,16 @@ public final class PyIcebergLimits {
             "ZeroDivisionError: .* in bin_pack_arrow_table.*", "it cannot write a partition of NaN",
             "UnicodeEncodeError: .*surrogates not allowed.* in max_as_bytes.*", "it raises a bound to a surrogate");
 
+    /** It spells each partition value out in a file's key. The refusal counts only if that key is really over S3's limit. */
+    private static final String KEY_TOO_LONG =
+            "(?s)OSError: When initiating multiple part upload for key '[^']{1025,}' .*a key has at most 1024 bytes.*";
+
     private PyIcebergLimits() {}
 
     public static Optional<String> explain(RuntimeException crash) {
+        if (String.valueOf(crash.getMessage()).matches(KEY_TOO_LONG)) {
+            return Optional.of("its key for a long partition value is over 1,024 bytes");
+        }
         return CRASHES.entrySet().stream()
                 .filter(known -> String.valueOf(crash.getMessage()).matches("(?s)" + known.getKey()))
                 .map(Map.Entry::getValue)
