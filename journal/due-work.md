@@ -78,6 +78,21 @@ A command that forgets 256 objects holds the shard eight times as long as one of
 **One gain is only for short retentions.** A busy table was tidied ten times in a retention period. At the benchmark's 30 s that was a visit
 for every write at `peak`, and it is now one in 30 s. At the defaults, visits were already six minutes apart, and nothing changes.
 
+## On nine machines
+
+One node's profile at `peak`, of `5465721`, which has the index, the offers and the runs but not the shared turns. A write cost 3.44 ms, and we
+scale the shares of the samples by that.
+
+| | share | µs a write |
+|---|---|---|
+| all reads of the shards, whoever made them; about 300 before | 2.5% | 86 |
+| of that, finding due work | 0.4% | 14 |
+| tidying, on three replicas | 2.5% | 86 |
+| the threads of compaction and collection | about 2.3% | 80 |
+| forgetting, and beginning and ending compactions | 0.4% | 14 |
+
+That is about 0.27 ms, without the merge's commit, the children, the store's deletes, or the log and the network.
+
 ## Yielding to commits
 
 | option | why not, or why |
@@ -91,8 +106,8 @@ Compaction does not yield, beyond its long time slices. **We have not measured w
 
 ## What is left
 
-- Maintenance's share is still well above the 0.1 ms that we aimed at. To the table's 230 µs add about 120 for the merging thread, 30 for its
-  child, and the store's reads and deletes.
+- Maintenance's share is still well above the 0.1 ms that we aimed at. No one part of it is over a third.
+- A backlog's cost to other tables' p99, and the rates of expiry and collection, have not been timed on a quiet machine since these changes.
 - Of the merging thread, 47% goes to its one output: setting up Iceberg's and Parquet's writers, their pages and their footer. No part of
   that is over 6%. Decoding and copying rows is 4%, so a merge by columns would gain nothing at this size. A writer of our own for small flat files
   might save 40 µs a write, but would be a second way to work out bounds, which readers trust. We did not build it.
