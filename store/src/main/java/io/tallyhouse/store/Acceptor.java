@@ -12,8 +12,8 @@ import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * A holder's side of Paxos. Promises stay in memory, so a put costs one sync and not two: the disk has only a ceiling
@@ -102,30 +102,26 @@ final class Acceptor {
 
     /**
      * @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing
-     * @param binding whether a pact concerns the keys' holders
+     * @param binding whether a pact concerns a key's holders
      */
-    CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit, Predicate<Pact> binding) {
+    CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit, BiPredicate<String, Pact> binding) {
         List<Proposal> proposals =
                 accept.getProposalsList().stream().map(this::checked).toList();
         List<String> keys = Lists.transform(proposals, Proposal::getKey);
-        long ballot = accept.getBallot();
         Response.Builder response = Response.newBuilder();
         CompletableFuture<DiskState> synced;
         synchronized (this) {
             admit.accept(keys);
-            keys.forEach(key -> response.addGranted(
-                    accept.getRelayed() ? ballot > promised(key) : ballot > floor && ballot >= promised(key)));
-            promise(keys, ballot);
-            proposals.stream()
-                    .filter(proposal -> !proposal.hasWrite())
-                    .forEach(tombstone -> raise(deletions, tombstone.getKey(), ballot));
+            for (int position = 0; position < proposals.size(); position++) {
+                response.addGranted(admit(proposals.get(position), ballotOf(accept, position), accept.getRelayed()));
+            }
             unsyncedKeys.addAll(keys);
             synced = disk.writer().submit(accept.getSerializedSize(), batch -> {
                 for (int position = 0; position < proposals.size(); position++) {
                     Proposal proposal = proposals.get(position);
                     boolean granted = response.getGranted(position)
                             && (!accept.getRelayed() || completesPromise(batch, proposal.getKey(), binding));
-                    response.setGranted(position, granted && batch.vote(ballot, proposal));
+                    response.setGranted(position, granted && batch.vote(ballotOf(accept, position), proposal));
                 }
             });
         }
@@ -133,10 +129,25 @@ final class Acceptor {
                 .thenApply(state -> response.setClock(state.getStamp()).build());
     }
 
+    private static long ballotOf(Accept accept, int position) {
+        return accept.getBallotsCount() == 0 ? accept.getBallot() : accept.getBallots(position);
+    }
+
+    /** A relayed proposal is a prepare as well, so its ballot must be new here. */
+    private boolean admit(Proposal proposal, long ballot, boolean relayed) {
+        String key = proposal.getKey();
+        boolean granted = relayed ? ballot > promised(key) : ballot > floor && ballot >= promised(key);
+        promise(List.of(key), ballot);
+        if (!proposal.hasWrite()) {
+            raise(deletions, key, ballot);
+        }
+        return granted;
+    }
+
     /** With the sender's, this node's promise shows that nothing was decided before, if the two are a quorum. */
-    private static boolean completesPromise(Batch batch, String key, Predicate<Pact> binding) {
+    private static boolean completesPromise(Batch batch, String key, BiPredicate<String, Pact> binding) {
         return !batch.row(key).hasVote()
-                && batch.state().getPactsList().stream().noneMatch(binding);
+                && batch.state().getPactsList().stream().noneMatch(pact -> binding.test(key, pact));
     }
 
     private Proposal checked(Proposal proposal) {

@@ -16,7 +16,8 @@ record Coordinator(
         Duration timeout,
         CopyReader reader,
         Uploader uploader,
-        Proposer proposer) {
+        Proposer proposer,
+        ThirdCopies thirdCopies) {
     static Coordinator create(
             Transport transport, Supplier<Placement> placements, Settings settings, InstantSource clock) {
         Duration timeout = settings.get(StoreSettings.REQUEST_TIMEOUT);
@@ -25,7 +26,16 @@ record Coordinator(
         CopyReader reader = new CopyReader(placements, peers);
         Uploader uploader = new Uploader(peers, clock);
         Proposer proposer = new Proposer(placements, peers, ballots, timeout, reader, uploader);
-        return new Coordinator(placements, peers, clock, ballots, timeout, reader, uploader, proposer);
+        return new Coordinator(
+                placements,
+                peers,
+                clock,
+                ballots,
+                timeout,
+                reader,
+                uploader,
+                proposer,
+                new ThirdCopies(peers, settings.get(StoreSettings.THIRD_COPY_DELAY)));
     }
 
     Placement placement() {

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gathers one ballot's prepares, or its accepts, for many sets of holders into one message to each node, and gives each
- * caller its part of the answer. Used by one thread.
+ * Gathers calls of one kind into one message to each node, and gives each caller its part of the answer. They are
+ * prepares of one ballot, or accepts of any. Used by one thread at a time.
  */
 final class MergedCalls implements Round.Caller {
     private record Merged(Request.Builder request, CompletableFuture<Response> answer) {}
@@ -29,7 +29,10 @@ final class MergedCalls implements Round.Caller {
         if (request.hasPrepare()) {
             merged.request().getPrepareBuilder().mergeFrom(request.getPrepare());
         } else {
-            merged.request().getAcceptBuilder().mergeFrom(request.getAccept());
+            merged.request()
+                    .getAcceptBuilder()
+                    .mergeFrom(request.getAccept())
+                    .addAllBallots(Collections.nCopies(keys, request.getAccept().getBallot()));
         }
         merged.request().addAllEpochs(Collections.nCopies(keys, request.getEpoch()));
         return merged.answer().thenApply(whole -> part(whole, first, first + keys));

@@ -20,9 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers other nodes, and this one. It runs on I/O threads, so whatever may touch the disk is handed on. */
@@ -102,8 +102,8 @@ record Requests(
     }
 
     private CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit) {
-        String key = accept.getProposals(0).getKey();
-        Predicate<Pact> binding = pact -> coordinator.placement().holders(key).areBoundBy(pact);
+        BiPredicate<String, Pact> binding =
+                (key, pact) -> coordinator.placement().holders(key).areBoundBy(pact);
         return acceptor.accept(accept, admit, binding).thenApply(this::withPacts);
     }
 
@@ -113,7 +113,7 @@ record Requests(
         Holders holders = coordinator.placement().holders(offer.getProposals(0).getKey());
         CompletableFuture<Outcome> outcome =
                 holders.epoch() == request.getEpoch() && acceptor.canPromiseAtOnce(offer.getBallot())
-                        ? new Relay(coordinator.peers(), holders, request).run()
+                        ? new Relay(coordinator.peers(), coordinator.thirdCopies(), holders, request).run()
                         : CompletableFuture.completedFuture(Outcome.DECLINED);
         return outcome.thenApply(known -> Response.newBuilder()
                 .setOutcome(known)

@@ -78,6 +78,29 @@ class RelayTest extends ThreeNodeTest {
     }
 
     @Test
+    void aBusyNodeGathersThirdCopiesUntilOneIsNeeded() throws Exception {
+        cluster.settings.put(StoreSettings.THIRD_COPY_DELAY.key(), "3600000");
+        cluster.keepNobodyOut();
+        stopMaintenance();
+        Queue<Accept> sent = new ConcurrentLinkedQueue<>();
+        cluster.refuse((_, request) -> request.hasAccept() && !sent.add(request.getAccept()));
+        for (int key = 0; key < 30; key++) {
+            assertThat(offer("a", "k" + key, freshBallot()).get(30, SECONDS)).isEqualTo(Outcome.DECIDED);
+        }
+        // Each of the two lanes sent its first at once.
+        assertThat(sent.size()).isBetween(31, 32);
+
+        // The first of these that asks b must hurry what waits for c. It may ask c first, and then b is not needed.
+        cluster.refuse((to, request) -> to.equals("b") && request.hasAccept());
+        int more = 0;
+        while (cluster.metric("c", "store.objects") < 30 + more) {
+            assertThat(++more).isLessThan(100);
+            assertThat(offer("a", "more" + more, freshBallot()).get(30, SECONDS))
+                    .isEqualTo(Outcome.DECIDED);
+        }
+    }
+
+    @Test
     void oneVoteDecidesNothing() throws Exception {
         stopMaintenance();
         long ballot = freshBallot();
@@ -220,10 +243,14 @@ class RelayTest extends ThreeNodeTest {
     }
 
     private CompletableFuture<Outcome> offer(String relay, long ballot) {
+        return offer(relay, "k", ballot);
+    }
+
+    private CompletableFuture<Outcome> offer(String relay, String key, long ballot) {
         Proposal.Builder proposal = Proposal.newBuilder()
-                .setKey("k")
+                .setKey(key)
                 .setWrite(Write.newBuilder().setId(OFFERED_ID).setSize(9).setSha256(ByteString.copyFromUtf8("other")))
-                .setPayload(Payload.newBuilder().setBlocks(Blocks.frame("k", 0, new byte[9])));
+                .setPayload(Payload.newBuilder().setBlocks(Blocks.frame(key, 0, new byte[9])));
         return call(
                         relay,
                         Request.newBuilder()
