@@ -17,7 +17,7 @@ record Coordinator(
         CopyReader reader,
         Uploader uploader,
         Proposer proposer,
-        ThirdCopies thirdCopies) {
+        RelayedCalls relayedCalls) {
     static Coordinator create(
             Transport transport, Supplier<Placement> placements, Settings settings, InstantSource clock) {
         Duration timeout = settings.get(StoreSettings.REQUEST_TIMEOUT);
@@ -35,7 +35,7 @@ record Coordinator(
                 reader,
                 uploader,
                 proposer,
-                new ThirdCopies(peers, settings.get(StoreSettings.THIRD_COPY_DELAY)));
+                new RelayedCalls(peers, settings.get(StoreSettings.RELAY_GAP)));
     }
 
     Placement placement() {

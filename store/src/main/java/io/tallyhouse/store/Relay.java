@@ -3,28 +3,25 @@ package io.tallyhouse.store;
 import com.google.common.base.Throwables;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Prepare;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Both phases of a ballot in one round trip, for a key that has no row. This holder promises, and sends the write with
  * its promise. Each other holder that can promise the same completes a quorum, so it votes at once. This one votes when
- * it hears of such a vote. On a busy node the {@link ThirdCopies third holder} gets the write later. Every vote is one that a {@link Round} could have got, so nothing else tells them apart.
+ * it hears of such a vote. Every vote is one that a {@link Round} could have got, so nothing else tells them apart.
  */
 final class Relay {
     private final Peers peers;
-    private final ThirdCopies thirdCopies;
+    private final RelayedCalls calls;
     private final Holders holders;
     private final Request offer;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
@@ -33,9 +30,9 @@ final class Relay {
     private int unanswered;
     private boolean mayHaveVotes;
 
-    Relay(Peers peers, ThirdCopies thirdCopies, Holders holders, Request offer) {
-        this.thirdCopies = thirdCopies;
+    Relay(Peers peers, RelayedCalls calls, Holders holders, Request offer) {
         this.peers = peers;
+        this.calls = calls;
         this.holders = holders;
         this.offer = offer;
     }
@@ -71,29 +68,28 @@ final class Relay {
     }
 
     private void relay() {
-        List<String> others = new ArrayList<>(holders.all());
-        others.remove(peers.self());
-        Collections.rotate(others, ThreadLocalRandom.current().nextInt(others.size()));
+        List<String> others = holders.all().stream()
+                .filter(node -> !node.equals(peers.self()))
+                .toList();
         synchronized (this) {
             unanswered = others.size();
         }
-        Request relayed = request()
-                .setAccept(offer.getOffer().toBuilder().setRelayed(true))
-                .build();
-        Iterator<String> ranked = peers.bestFirst(others);
-        String second = ranked.next();
-        String third = ranked.next();
-        listen(third, thirdCopies.send(third, relayed), third);
-        listen(second, peers.call(second, relayed), third);
+        Accept relayed = offer.getOffer().toBuilder().setRelayed(true).build();
+        List<CompletableFuture<Response>> answers =
+                calls.send(others, request().setAccept(relayed).build());
+        for (int position = 0; position < others.size(); position++) {
+            listen(others.get(position), answers.get(position));
+        }
     }
 
-    private void listen(String node, CompletableFuture<Response> call, String third) {
+    private void listen(String node, CompletableFuture<Response> call) {
         var _ = call.whenComplete((answer, failure) -> {
             if (hear(node, answer, failure)) {
-                Request own = request().setAccept(offer.getOffer()).build();
-                listen(peers.self(), peers.call(peers.self(), own), third);
-            } else if (!outcome.isDone() && !node.equals(third)) {
-                thirdCopies.hurry(third);
+                listen(
+                        peers.self(),
+                        peers.call(
+                                peers.self(),
+                                request().setAccept(offer.getOffer()).build()));
             }
         });
     }

@@ -113,7 +113,7 @@ record Requests(
         Holders holders = coordinator.placement().holders(offer.getProposals(0).getKey());
         CompletableFuture<Outcome> outcome =
                 holders.epoch() == request.getEpoch() && acceptor.canPromiseAtOnce(offer.getBallot())
-                        ? new Relay(coordinator.peers(), coordinator.thirdCopies(), holders, request).run()
+                        ? new Relay(coordinator.peers(), coordinator.relayedCalls(), holders, request).run()
                         : CompletableFuture.completedFuture(Outcome.DECLINED);
         return outcome.thenApply(known -> Response.newBuilder()
                 .setOutcome(known)

@@ -12,8 +12,8 @@ public final class StoreSettings {
             "store.absence-ms",
             1_500,
             "How long a node is down before it is recorded as out; 6 times that if it only hangs");
-    public static final Setting<Duration> THIRD_COPY_DELAY = Setting.millis(
-            "store.third-copy-delay-ms", 20, "How long a busy node gathers small objects for their third holder");
+    public static final Setting<Duration> RELAY_GAP = Setting.millis(
+            "store.relay-gap-ms", 2, "The least time between a node's sends of small uploads, so that more share each");
     public static final Setting<Long> RESERVED_BYTES =
             Setting.bytes("store.reserved-bytes", 1L << 30, "Free disk space below which a node takes no new objects");
     public static final Setting<Long> LOG_BYTES =
@@ -38,7 +38,7 @@ public final class StoreSettings {
     public static final List<Setting<?>> ALL = List.of(
             REQUEST_TIMEOUT,
             ABSENCE,
-            THIRD_COPY_DELAY,
+            RELAY_GAP,
             RESERVED_BYTES,
             LOG_BYTES,
             SYNC_SPACING,

@@ -13,12 +13,14 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.store.format.Keys;
 import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Prepare;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Vote;
 import io.tallyhouse.store.format.Write;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
@@ -78,26 +80,30 @@ class RelayTest extends ThreeNodeTest {
     }
 
     @Test
-    void aBusyNodeGathersThirdCopiesUntilOneIsNeeded() throws Exception {
-        cluster.settings.put(StoreSettings.THIRD_COPY_DELAY.key(), "3600000");
+    void writesThatShareAMessageKeepTheirOwnBallotsAndAnswers() throws Exception {
+        cluster.settings.put(StoreSettings.RELAY_GAP.key(), "3600000");
         cluster.keepNobodyOut();
-        stopMaintenance();
+        long ballot = freshBallot();
         Queue<Accept> sent = new ConcurrentLinkedQueue<>();
         cluster.refuse((_, request) -> request.hasAccept() && !sent.add(request.getAccept()));
-        for (int key = 0; key < 30; key++) {
-            assertThat(offer("a", "k" + key, freshBallot()).get(30, SECONDS)).isEqualTo(Outcome.DECIDED);
+        for (String node : List.of("b", "c")) {
+            promise(node, ballot + 2).get(30, SECONDS);
         }
-        // Each of the two lanes sent its first at once.
-        assertThat(sent.size()).isBetween(31, 32);
+        assertThat(offer("a", "first", ballot + 1, 9).get(30, SECONDS)).isEqualTo(Outcome.DECIDED);
 
-        // The first of these that asks b must hurry what waits for c. It may ask c first, and then b is not needed.
-        cluster.refuse((to, request) -> to.equals("b") && request.hasAccept());
-        int more = 0;
-        while (cluster.metric("c", "store.objects") < 30 + more) {
-            assertThat(++more).isLessThan(100);
-            assertThat(offer("a", "more" + more, freshBallot()).get(30, SECONDS))
-                    .isEqualTo(Outcome.DECIDED);
-        }
+        CompletableFuture<Outcome> before = offer("a", "before", ballot + 3, 9);
+        CompletableFuture<Outcome> overtaken = offer("a", "k", ballot + 1, 9);
+        CompletableFuture<Outcome> filling = offer("a", "filling", ballot + 4, 200_000);
+
+        assertThat(List.of(before, overtaken, filling))
+                .map(outcome -> outcome.get(30, SECONDS))
+                .containsExactly(Outcome.DECIDED, Outcome.DECLINED, Outcome.DECIDED);
+        eventually(() -> assertThat(sent).map(Accept::getProposalsCount).containsExactlyInAnyOrder(1, 1, 3, 3));
+        Request.Builder lookUp =
+                Request.newBuilder().setLookup(Keys.newBuilder().addAllKeys(List.of("before", "k", "filling")));
+        eventually(() -> assertThat(call("b", lookUp).join().getVotesList())
+                .map(Vote::getBallot)
+                .containsExactly(ballot + 3, 0L, ballot + 4));
     }
 
     @Test
@@ -243,14 +249,15 @@ class RelayTest extends ThreeNodeTest {
     }
 
     private CompletableFuture<Outcome> offer(String relay, long ballot) {
-        return offer(relay, "k", ballot);
+        return offer(relay, "k", ballot, 9);
     }
 
-    private CompletableFuture<Outcome> offer(String relay, String key, long ballot) {
+    private CompletableFuture<Outcome> offer(String relay, String key, long ballot, int size) {
         Proposal.Builder proposal = Proposal.newBuilder()
                 .setKey(key)
-                .setWrite(Write.newBuilder().setId(OFFERED_ID).setSize(9).setSha256(ByteString.copyFromUtf8("other")))
-                .setPayload(Payload.newBuilder().setBlocks(Blocks.frame(key, 0, new byte[9])));
+                .setWrite(
+                        Write.newBuilder().setId(OFFERED_ID).setSize(size).setSha256(ByteString.copyFromUtf8("other")))
+                .setPayload(Payload.newBuilder().setBlocks(Blocks.frame(key, 0, new byte[size])));
         return call(
                         relay,
                         Request.newBuilder()
