@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import io.tallyhouse.cluster.Assignment;
 import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterMap;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.store.format.Response;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ final class Placement {
     private final Set<Holders> holderSets;
     private final Set<String> nodes;
     private final long version;
-    private final Map<String, HeldGroups> heldByNode = new ConcurrentHashMap<>();
+    private final Map<String, HomeGroups> homesByNode = new ConcurrentHashMap<>();
 
     Placement(ClusterMap map) {
         assignments = map.placementGroups();
@@ -62,7 +62,7 @@ final class Placement {
     }
 
     int groupOf(String key) {
-        return HeldGroups.groupOf(HeldGroups.hashOf(key), groups.size());
+        return HomeGroups.groupOf(HomeGroups.hashOf(key), groups.size());
     }
 
     Holders holders(int group) {
@@ -84,11 +84,12 @@ final class Placement {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    HeldGroups heldBy(String node) {
-        return heldByNode.computeIfAbsent(
+    HomeGroups homeGroupsOf(String node) {
+        return homesByNode.computeIfAbsent(
                 node,
-                _ -> HeldGroups.of(
-                        groups.size(), group -> groups.get(group).all().contains(node)));
+                _ -> HomeGroups.of(
+                        groups.size(),
+                        group -> assignments.get(group).members().getFirst().equals(node)));
     }
 
     List<Holders> holderSetsOf(String node) {

@@ -4,7 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.SizedVersion;
@@ -59,8 +59,8 @@ final class ReplicatedStore implements ObjectStore {
     }
 
     @Override
-    public HeldGroups heldHere() {
-        return coordinator.placement().heldBy(coordinator.peers().self());
+    public HomeGroups homeGroups() {
+        return coordinator.placement().homeGroupsOf(coordinator.peers().self());
     }
 
     @Override

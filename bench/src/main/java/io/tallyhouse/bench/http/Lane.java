@@ -17,7 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tallyhouse.client.http.Rest;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -133,7 +133,7 @@ final class Lane {
                     response.status().code(),
                     response.headers().get(Rest.LEADER_HEADER),
                     response.headers().get(UploadReceipts.HEADER),
-                    response.headers().get(HeldGroups.HEADER),
+                    response.headers().get(HomeGroups.HEADER),
                     ByteBufUtil.getBytes(response.content())));
             if (HttpUtil.isKeepAlive(response)) {
                 idle.push(this);

@@ -10,7 +10,7 @@ public record Reply(
         int status,
         @Nullable String leader,
         @Nullable String receipt,
-        @Nullable String heldGroups,
+        @Nullable String homeGroups,
         byte[] body) {
     /** It certainly did not reach the server. */
     public static final Reply NOT_SENT = new Reply(1, null, null, null, new byte[0]);

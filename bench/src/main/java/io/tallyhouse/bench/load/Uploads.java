@@ -59,8 +59,8 @@ final class Uploads {
         String location = file.location(table.location());
         ObjectCall put = ObjectCall.put(routes.frontFor(keys.endpoints(), location), keys, location, content);
         return () -> put.send(driver).thenApply(reply -> {
-            if (reply.heldGroups() != null) {
-                routes.learn(put.front(), reply.heldGroups());
+            if (reply.homeGroups() != null) {
+                routes.learn(put.front(), reply.homeGroups());
             }
             if (keepsReceipts) {
                 receipts[file.serial() - firstFile] = reply.receipt();

@@ -3,28 +3,28 @@ package io.tallyhouse.client.http;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Learns from the replies to uploads which keys each S3 front holds, and sends later uploads to a holder. */
+/** Learns from the replies to uploads which keys each S3 front is the home of, and sends later uploads there. */
 public final class UploadRoutes {
     /** A front that is passed over cannot say that it has gained groups. */
     private static final Duration MEMORY = Duration.ofMinutes(1);
 
-    private final Cache<String, HeldGroups> heldByAuthority =
+    private final Cache<String, HomeGroups> homesByAuthority =
             CacheBuilder.newBuilder().expireAfterWrite(MEMORY).build();
 
-    /** One at random of those that may hold the location's key, or of all if none does. */
+    /** One at random of those that may be the home of the location's key, or of all if none is. */
     public URI frontFor(List<URI> fronts, String location) {
-        int keyHash = HeldGroups.hashOf(location.substring(TableId.BUCKET_URI.length()));
+        int keyHash = HomeGroups.hashOf(location.substring(TableId.BUCKET_URI.length()));
         List<URI> likely = new ArrayList<>();
         for (URI front : fronts) {
-            HeldGroups held = heldByAuthority.getIfPresent(front.getRawAuthority());
-            if (held == null || held.holds(keyHash)) {
+            HomeGroups home = homesByAuthority.getIfPresent(front.getRawAuthority());
+            if (home == null || home.has(keyHash)) {
                 likely.add(front);
             }
         }
@@ -32,8 +32,8 @@ public final class UploadRoutes {
         return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
     }
 
-    /** @param header the value of {@link HeldGroups#HEADER} in a reply from {@code front} */
+    /** @param header the value of {@link HomeGroups#HEADER} in a reply from {@code front} */
     public void learn(URI front, String header) {
-        HeldGroups.parse(header).ifPresent(held -> heldByAuthority.put(front.getRawAuthority(), held));
+        HomeGroups.parse(header).ifPresent(home -> homesByAuthority.put(front.getRawAuthority(), home));
     }
 }

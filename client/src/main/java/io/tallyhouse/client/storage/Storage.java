@@ -15,7 +15,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.RangedInputStream;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.io.IOException;
@@ -106,8 +106,8 @@ public final class Storage {
         HttpResponse<byte[]> reply = send("PUT", location, checksumHeader(crc32c), content, content.contentLength());
         reply.headers().firstValue(UploadReceipts.HEADER).ifPresent(receipt -> keepReceipt(location, receipt));
         reply.headers()
-                .firstValue(HeldGroups.HEADER)
-                .ifPresent(held -> nodes.uploadRoutes().learn(reply.uri(), held));
+                .firstValue(HomeGroups.HEADER)
+                .ifPresent(home -> nodes.uploadRoutes().learn(reply.uri(), home));
     }
 
     private synchronized void keepReceipt(String location, String receipt) {
@@ -161,7 +161,7 @@ public final class Storage {
         Exchange exchange = new Exchange(
                 Resend.FREELY,
                 Exchange.timeToMove(bytes),
-                nodes.uploadRoutes().frontFor(current.endpoints(), location),
+                method.equals("PUT") ? nodes.uploadRoutes().frontFor(current.endpoints(), location) : null,
                 endpoint -> {
                     URI object = URI.create(endpoint + route.path());
                     HttpRequest.Builder request = HttpRequest.newBuilder(object).method(method, body);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.StorageCredentials;
 import java.io.IOException;
 import java.net.URI;
@@ -18,14 +18,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadRoutesTest {
-    private static final HeldGroups EVEN = HeldGroups.of(216, group -> group % 2 == 0);
-    private static final HeldGroups ODD = HeldGroups.of(216, group -> group % 2 == 1);
+    private static final HomeGroups EVEN = HomeGroups.of(216, group -> group % 2 == 0);
+    private static final HomeGroups ODD = HomeGroups.of(216, group -> group % 2 == 1);
 
     @Test
     void uploadsGoToAHolderOnceItHasSaidWhatItHoldsAndElsewhereWhenItDies() throws IOException {
         List<String> evenKeys = IntStream.range(0, 100)
                 .mapToObj(number -> "table/" + number)
-                .filter(EVEN::holds)
+                .filter(EVEN::has)
                 .toList();
         try (ScriptedNode odd = holding(ODD);
                 Nodes nodes = new Nodes(new Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(1)))) {
@@ -52,8 +52,8 @@ class UploadRoutesTest {
         assertThat(routes.frontFor(List.of(front), TableId.BUCKET_URI + "key")).isEqualTo(front);
     }
 
-    private static ScriptedNode holding(HeldGroups held) throws IOException {
-        return new ScriptedNode(ScriptedNode.withHeader(HeldGroups.HEADER, held.text(), ScriptedNode.OK));
+    private static ScriptedNode holding(HomeGroups held) throws IOException {
+        return new ScriptedNode(ScriptedNode.withHeader(HomeGroups.HEADER, held.text(), ScriptedNode.OK));
     }
 
     private static Storage storage(Nodes nodes, List<URI> fronts) {

@@ -48,8 +48,8 @@ public interface ObjectStore {
     }
 
     /** The keys that are cheapest to put through this node. It never blocks. */
-    default HeldGroups heldHere() {
-        return HeldGroups.ALL;
+    default HomeGroups homeGroups() {
+        return HomeGroups.ALL;
     }
 
     /** One answer a key, in order. An object that is reported is safe to commit. */

@@ -5,7 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
@@ -68,9 +68,9 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
 
     /** Clients check the MD5, also when the key already held these bytes with none. */
     private void acknowledge(Call call, Payload payload, ByteString md5) {
-        HeldGroups held = store.heldHere();
-        if (!held.holds(call.key())) {
-            call.exchange().replyHeaders().set(HeldGroups.HEADER, held.text());
+        HomeGroups home = store.homeGroups();
+        if (!home.has(call.key())) {
+            call.exchange().replyHeaders().set(HomeGroups.HEADER, home.text());
         }
         payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, ETags.of(md5)));
         call.exchange().send(HttpResponseStatus.OK);

@@ -56,7 +56,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
     public FileIngest(Catalog catalog, ObjectStore store, MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
-        this.posted = new PostedFiles(store::heldHere, metrics);
+        this.posted = new PostedFiles(store::homeGroups, metrics);
         // It keeps a dropped table's tombstone, and should not keep it longer than a load does.
         this.writingTime =
                 Collections.min(List.of(LONGEST_WRITING_TIME, catalog.pins().holdDuration()));

@@ -4,7 +4,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.TablePaths;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.ByteArrayInputStream;
@@ -12,8 +12,8 @@ import org.apache.iceberg.util.UUIDUtil;
 
 /** A data file that has passed every check, and is not stored yet. */
 final class NewObject {
-    /** A node may hold nothing. */
-    private static final int MOST_DRAWS = 32;
+    /** A node may be the home of no group. */
+    private static final int MOST_DRAWS = 64;
 
     private final FileEntry entry;
     private final byte[] content;
@@ -23,11 +23,11 @@ final class NewObject {
         this.content = content;
     }
 
-    /** Draws names until one is held, since putting that saves a round trip. */
-    static String newLocation(TableId table, HeldGroups held) {
+    /** Draws names until one has its home on this node, since putting that saves a round trip. */
+    static String newLocation(TableId table, HomeGroups home) {
         for (int draws = 1; ; draws++) {
             String path = "data/" + UUIDUtil.generateUuidV7() + ".parquet";
-            if (draws == MOST_DRAWS || held.holds(TablePaths.key(table, path))) {
+            if (draws == MOST_DRAWS || home.has(TablePaths.key(table, path))) {
                 return TablePaths.uri(table, path);
             }
         }

@@ -9,7 +9,7 @@ import io.tallyhouse.data.parquet.PostedFooter;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
 import java.util.List;
 import java.util.Optional;
@@ -46,12 +46,12 @@ final class PostedFiles implements AutoCloseable {
     private final Encoders checkers = new Encoders(CHECKING_THREADS);
     private final Encoders rewriters = new Encoders(REWRITING_THREADS);
     private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS + 1);
-    private final Supplier<HeldGroups> heldHere;
+    private final Supplier<HomeGroups> homeGroups;
     private final Counter kept;
     private final Counter rewritten;
 
-    PostedFiles(Supplier<HeldGroups> heldHere, MeterRegistry metrics) {
-        this.heldHere = heldHere;
+    PostedFiles(Supplier<HomeGroups> homeGroups, MeterRegistry metrics) {
+        this.homeGroups = homeGroups;
         kept = metrics.counter("tallyhouse.ingest.files.kept");
         rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");
     }
@@ -61,7 +61,7 @@ final class PostedFiles implements AutoCloseable {
                 table,
                 content,
                 footer -> shape(table, layout, footer)
-                        .describe(footer, NewObject.newLocation(table, heldHere.get()))
+                        .describe(footer, NewObject.newLocation(table, homeGroups.get()))
                         .map(file -> new NewObject(FileEntries.of(table, layout, file), content)));
         List<NewObject> files = whole.map(List::of)
                 .orElseGet(() -> rewriters.run(

@@ -12,7 +12,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.model.store.HeldGroups;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.worker.parquet.HeldFile;
 import io.tallyhouse.worker.parquet.ReaderProcesses;
 import io.tallyhouse.worker.parquet.UnreadableFileException;
@@ -131,7 +131,7 @@ final class Rewrite {
     }
 
     private void write(Partition partition, List<StructLike> rows) {
-        InMemoryOutputFile file = new InMemoryOutputFile(NewObject.newLocation(table, HeldGroups.ALL));
+        InMemoryOutputFile file = new InMemoryOutputFile(NewObject.newLocation(table, HomeGroups.ALL));
         RowWriter writer = new RowWriter(file, layout.schema(), statistics, rows.size());
         rows.forEach(writer::add);
         FileAppender<?> written = writer.finish();

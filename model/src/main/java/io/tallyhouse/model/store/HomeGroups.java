@@ -11,39 +11,39 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The placement groups of which one node holds copies. A small upload through such a node saves a round trip. It is
- * only a hint, since any node takes any key.
+ * The placement groups of which one node is the first holder. A small upload through a holder saves a round trip, and
+ * uploads through the same one share messages. It is only a hint, since any node takes any key.
  */
-public final class HeldGroups {
-    /** Carries them in the reply to an upload that reached a node which does not hold its key. */
-    public static final String HEADER = "Tallyhouse-Held-Groups";
+public final class HomeGroups {
+    /** Carries them in the reply to an upload that reached a node other than its key's home. */
+    public static final String HEADER = "Tallyhouse-Home-Groups";
 
-    public static final HeldGroups ALL = of(1, _ -> true);
+    public static final HomeGroups ALL = of(1, _ -> true);
 
     private static final BaseEncoding BITS = BaseEncoding.base64Url().omitPadding();
 
     private final int count;
-    private final BitSet held;
+    private final BitSet home;
 
-    private HeldGroups(int count, BitSet held) {
+    private HomeGroups(int count, BitSet home) {
         this.count = count;
-        this.held = held;
+        this.home = home;
     }
 
-    public static HeldGroups of(int count, IntPredicate isHeld) {
-        BitSet held = new BitSet();
-        IntStream.range(0, count).filter(isHeld).forEach(held::set);
-        return new HeldGroups(count, held);
+    public static HomeGroups of(int count, IntPredicate isHome) {
+        BitSet home = new BitSet();
+        IntStream.range(0, count).filter(isHome).forEach(home::set);
+        return new HomeGroups(count, home);
     }
 
     /** Empty unless the text is of the form that {@link #text} gives. */
-    public static Optional<HeldGroups> parse(String text) {
+    public static Optional<HomeGroups> parse(String text) {
         int colon = text.indexOf(':');
         Integer count = Ints.tryParse(text.substring(0, Math.max(colon, 0)));
         String bits = text.substring(colon + 1);
         return count == null || count < 1 || !BITS.canDecode(bits)
                 ? Optional.empty()
-                : Optional.of(new HeldGroups(count, BitSet.valueOf(BITS.decode(bits))));
+                : Optional.of(new HomeGroups(count, BitSet.valueOf(BITS.decode(bits))));
     }
 
     /** Stored objects depend on it, so it never changes. */
@@ -55,15 +55,15 @@ public final class HeldGroups {
         return Math.floorMod(keyHash, count);
     }
 
-    public boolean holds(String key) {
-        return holds(hashOf(key));
+    public boolean has(String key) {
+        return has(hashOf(key));
     }
 
-    public boolean holds(int keyHash) {
-        return held.get(groupOf(keyHash, count));
+    public boolean has(int keyHash) {
+        return home.get(groupOf(keyHash, count));
     }
 
     public String text() {
-        return count + ":" + BITS.encode(held.toByteArray());
+        return count + ":" + BITS.encode(home.toByteArray());
     }
 }
