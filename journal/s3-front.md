@@ -17,6 +17,8 @@ makes that safe: an object exists only if its stream ended normally.
 
 ## A thread for each connection
 
+This later became a thread for each request, and [none for a small upload](upload-messages.md#no-thread-for-a-small-upload).
+
 Netty parses HTTP and queues the pieces; one virtual thread a connection does the rest in blocking code. Back-pressure is
 then a queue's weight, and pipelining needs no code. A plain read timeout was not enough for slow clients, because one byte
 resets it, and a deadline would kill an honest upload of many gigabytes. Each request has a store of patience instead: waiting

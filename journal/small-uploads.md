@@ -36,12 +36,9 @@ and falls only when more puts share one.
 
 ## One round trip
 
-**This was built and then withdrawn.** Commit `1121ddb` has it. `FaultsUnderLoadTest` failed once under overlapping faults: a put was refused, though
-its bytes had been read. We blamed the relay, whose offer can win, be deleted and be replaced while its caller has gone on to the rounds, and we took it
-out. That guess was at best half right. Side by side, the test then failed so in 4 of 283 runs with the relay, and in 2 of 284 without. In 397 more runs
-without it, both failures were `ALREADY_EXISTS`, which is the sequence that [write-once.md](write-once.md) names among its traps. **That fault is still
-open.** A put that may have proposed its own bytes cannot tell losing a race from winning and being deleted. Mend that first, and then bring the relay
-back: [it shortened the whole write by a third](write-path.md#the-first-round-of-changes) on nine full machines.
+**This was withdrawn for a time, on a wrong guess.** `FaultsUnderLoadTest` failed once under overlapping faults: a put was refused, though its bytes had
+been read. We blamed the relay and took it out. Side by side, the test then failed so in 4 of 283 runs with the relay, and in 2 of 284 without. The fault was
+[in the rounds](write-once.md#a-refusal-of-bytes-that-were-read). With that mended the relay came back, and [upload-messages.md](upload-messages.md) goes on from there.
 
 | option | verdict |
 |---|---|
@@ -148,12 +145,4 @@ machines did, seven times, four of them on all three nodes at once, with unsynce
 
 ## Not done
 
-- **A client that knows its node.** With nine nodes, two uploads in three reach a node that holds no copy, and save messages but no round
-  trip. A writer that picks its file's name could draw names until one hashes to the node that it talks to. We held back, since one busy
-  writer would then fill one node's groups.
-- **Deletes** still take two rounds. They are already many to a message, but only for keys with the same three holders, which on nine nodes
-  splits a table's 64 files into many batches. Sending each node all its keys in one message is the next step. The relay would also serve,
-  with "has this very vote" for "has no row".
 - **Index writes** are still three for a put, five for a delete and three for its purge, on each holder.
-- **Thread crossings.** A put still goes from the S3 port's thread to a virtual one, to the transport's, to the writer's and back. These and the messages
-  are most of what is left.
