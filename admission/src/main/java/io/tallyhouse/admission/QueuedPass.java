@@ -31,9 +31,9 @@ final class QueuedPass implements Pass {
         this.work = work;
         this.nanoTime = nanoTime;
         this.cores = work.onlyWaits() ? null : queues.cores();
-        this.queue = queues.of(work);
         this.atCores = new Turn(caller, work.weight(bytes), work == Work.COMMIT);
         this.inQueue = new Turn(caller, atCores.weight, atCores.hurried);
+        this.queue = queues.of(work, inQueue);
         if (cores != null) {
             cores.enter(atCores, true);
         }

@@ -25,6 +25,9 @@ final class Queues {
 
     private final FairQueue cores;
     private final FairQueue catalog;
+    /** Apart, or a crowd's first long requests, which pass the cores in their own slots, would shut out short ones. */
+    private final FairQueue catalogLong;
+
     private final FairQueue store;
     private final FairQueue waits;
 
@@ -42,7 +45,7 @@ final class Queues {
     Queues(Settings settings, int coreCount, LongSupplier nanoTime, MeterRegistry metrics) {
         this.slots = settings.get(AdmissionSettings.SLOTS);
         this.fullShare = settings.get(AdmissionSettings.FULL_PERCENT) / 1e2;
-        // The rest of the catalog's slots are for the tenants within their share.
+        // The rest of the slots behind are for the tenants within their share.
         this.mostCoreSlots = Math.max(FEWEST_CORE_SLOTS, slots - slots / 4);
         this.restingCoreSlots = Math.clamp((long) coreCount * Turn.SLOTS_PER_CORE, FEWEST_CORE_SLOTS, mostCoreSlots);
         this.coreSlots = restingCoreSlots;
@@ -50,9 +53,11 @@ final class Queues {
         this.cores = new FairQueue(
                 "this node's CPU", () -> shared ? coreSlots : Integer.MAX_VALUE, OWN_CORE_SLOTS, LEASE, nanoTime);
         this.catalog = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
+        this.catalogLong = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
         this.store = new FairQueue("the store", () -> Math.ceilDiv(slots, 2), 0, STORE_LEASE, nanoTime);
         this.waits = new FairQueue("this node", () -> slots, 0, CATALOG_LEASE, nanoTime);
-        this.byName = Map.of("cores", cores, "catalog", catalog, "store", store, "waits", waits);
+        this.byName =
+                Map.of("cores", cores, "catalog", catalog, "catalog-long", catalogLong, "store", store, "waits", waits);
         byName.forEach((name, queue) -> {
             metrics.gauge("tallyhouse.admission.slots", Tags.of("queue", name), queue, FairQueue::heldSlots);
             metrics.gauge("tallyhouse.admission.waiting", Tags.of("queue", name), queue, FairQueue::waiting);
@@ -64,11 +69,14 @@ final class Queues {
         return cores;
     }
 
-    FairQueue of(Work work) {
+    FairQueue of(Work work, Turn turn) {
         if (work.onlyWaits()) {
             return waits;
         }
-        return work.limit() == Limit.BYTES ? store : catalog;
+        if (work.limit() == Limit.BYTES) {
+            return store;
+        }
+        return turn.isLong() ? catalogLong : catalog;
     }
 
     FairQueue ofShard(int shard) {

@@ -102,6 +102,14 @@ class FairQueuesTest {
     }
 
     @Test
+    void aCrowdsLongRequestsKeepNoShortOneWaiting() {
+        TestNode node = TestNode.with(Map.of());
+        IntStream.rangeClosed(1, 300).forEach(tenant -> node.admission().admit(tenant, Work.DDL, 0));
+
+        assertThat(started(admit(node, HONEST, Work.COMMIT, 50))).isEqualTo(50);
+    }
+
+    @Test
     void requestsThatAreStuckDoNotKeepTheirSlots() {
         TestNode node = TestNode.with(Map.of("admission.slots", "10"));
         List<Pass> stuck = admit(node, 1, Work.COMMIT, 10);
