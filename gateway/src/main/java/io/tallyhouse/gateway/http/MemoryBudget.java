@@ -7,10 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory of the requests in progress, and keeps any one caller from taking it all. */
 final class MemoryBudget {
-    /** The last eighth is for callers who hold little, so that a few heavy ones cannot keep the rest out. */
-    private static final int RESERVE_SHARES = 8;
-
-    private static final int LIGHT_SHARES = 1024;
+    /** A caller may hold this many times what is left, so however many are heavy, there is room for a lighter one. */
+    private static final int HELD_PER_FREE = 2;
 
     private final long totalBytes;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -22,9 +20,8 @@ final class MemoryBudget {
 
     void take(int caller, long bytes) {
         long byCaller = usedByCaller.merge(caller, bytes, Long::sum);
-        long ceilingBytes =
-                byCaller <= totalBytes / LIGHT_SHARES ? totalBytes : totalBytes - totalBytes / RESERVE_SHARES;
-        if (usedBytes.addAndGet(bytes) > ceilingBytes || byCaller > shareBytes()) {
+        long freeBytes = totalBytes - usedBytes.addAndGet(bytes);
+        if (byCaller > Math.min(shareBytes(), HELD_PER_FREE * freeBytes)) {
             giveBack(caller, bytes);
             throw Failure.UNAVAILABLE.because("too many requests are in progress");
         }
