@@ -47,6 +47,51 @@ The JDK's figure for the machine's load ignores `taskset`, so the meter reads th
 One failure we could not mend. A tenant that uses 85% of what each of a crowd gets is slow to recover from the crowd's start, when everything runs long and is charged so:
 its commits waited up to 3.7 s. The test's light tenant now uses a third. And beside a crowd, a large honest tenant's long requests get one member's share, as they must.
 
+## Old against new
+
+One run of each, on one 32-core machine with three nodes and the generator. "New" is `07626bc`, and "pacer" the same tree with the old queues and encoders.
+The first two columns' runs waited for the host's cores (800 and 200 s in all, against under 30), so trust their refusals more than their times. A window of 8 s has
+under 100 creates or posts.
+
+    ./tallyhouse bench noisy --rate 2000 --history-every 50 --seconds 8 --warm-up 35 --seed 1 \
+        --only table-flood,huge,crowd,backfills,wide-commits,wide-loads
+
+| honest requests missed; p99 of a one-file commit, ms | pacer | new | new, `full-percent=50` | admission off |
+|---|---|---|---|---|
+| quiet | 0; 26 | 0; 17 | 0; 15 | 0; 19 |
+| table flood | 8; 30 | 0; 67 | 0; 29 | 0; 72 |
+| huge | 15; 82 | 0; 70 | 0; 89 | 0; 50 |
+| crowd | 67; 25 | **236**; missed | 1; 84 | 0; 65 |
+| backfills | 35; 87 | 11; 31 | 2; 20 | 1; 26 |
+| wide commits | 7; 39 | 0; 31 | 0; 35 | 0; 17 |
+| wide loads | 5; 22 | 0; 21 | 0; 22 | 0; 19 |
+| together | 91; 39 | 78; 345 | 2; 194 | 7; 85 |
+| quiet again | 7; 36 | 0; 18 | 0; 20 | 0; 19 |
+| the wide commits themselves: refused of 160; p50 | 55; 1,938 | 0; 16 | 0; 15 | 0; 14 |
+| tables that the flood created | 1,035 | 13,230 | 4,718 | 22,199 |
+
+The starving is gone: the pacer refused honest listings even in the last quiet window, and its refusals of honest DDL named it as their cause. A post of one event beside the backfills had a p99
+of 125 ms, against 52 in quiet. The old encoders gave 95 with admission off, so this case does not show their fault: the request memory refused most of its 32 backfills. `EncodersTest` has the case.
+
+**The bound of 1.2 times plus 1 ms is missed,** and the pacer kept small commits faster beside a flood. A node that may be 85% busy has the tail of a busy node. At 50% the flood did little harm, but the
+honest load alone is near that, so beside the crowd the large tenants' listings and creates waited 5 s. The four callers of `huge` never fill even the fewest slots; their harm is in the size of their steps.
+Steering by small requests' latency is the option to try next.
+
+Two faults showed, and were mended afterwards. Only tests show the mends; the run was not repeated.
+
+- **Beside the crowd we were worse than no admission.** Each member's first creates pass the cores in its own slots, and 100 on a node filled the catalog's 512. A tick's commits then queued with them, and were
+  refused after 100 ms. The model's honest tenant had no bursts. Long requests now have that second queue to themselves.
+- **The backfills filled the request memory,** whose reserve was only for tenants that held under 512 KiB, so honest listings were refused, with admission off too. A tenant may now hold at most twice what is left.
+
+A burst of engines, with all three nodes and the generator on nine cores, and no waiting for the host:
+
+    taskset -c 0-8 ./tallyhouse bench mixed --rate 200 --burst 1000 --history-every 50 --seconds 16 --warm-up 25 --seed 1
+
+| p99 in ms; neither refused any | one-file commit | head (of 31) | load in the burst | engine's commit | create (of 13) |
+|---|---|---|---|---|---|
+| pacer | 92 | 347 | 722 | 627 | 190 |
+| new | 50 | 65 | 63 | 124 | 117 |
+
 ## Default limits
 
 A default rate used to bind whenever another tenant committed, which also refuses on an idle node. Removing the defaults would have been cleanest, but `usage` returns
@@ -56,6 +101,7 @@ them, and the slowdown for a backlog divides them. They now bind only a tenant t
 
 Sixteen threads served posts in order, and a post that outgrew 16 MiB waited for the one large allowance on its thread. So backfills held every thread while one worked.
 Such a task now ends, and starts again when its tenant's turn for the allowance comes. That wastes up to 16 MiB of parsing, before anything is stored; if the allowance is free, nothing.
+The Parquet reader blames the file for any failure, so at first the second of two large posted files was refused as unreadable. The allowance now remembers that it ended its task.
 Fair order alone would still make a small post wait for a task of seconds, so a quarter of the threads are only for tenants that have none.
 
 A first run on a starved machine showed what that left out: a dozen backfills still computed at once, outside any queue, on a node with no core to spare. A task that
