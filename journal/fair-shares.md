@@ -81,7 +81,7 @@ Two faults showed, and were mended afterwards. Only tests show the mends; the ru
 
 - **Beside the crowd we were worse than no admission.** Each member's first creates pass the cores in its own slots, and 100 on a node filled the catalog's 512. A tick's commits then queued with them, and were
   refused after 100 ms. The model's honest tenant had no bursts. Long requests now have that second queue to themselves.
-- **The backfills filled the request memory,** whose reserve was only for tenants that held under 512 KiB, so honest listings were refused, with admission off too. A tenant may now hold at most twice what is left.
+- **The backfills filled the request memory,** whose reserve was only for tenants that held under 512 KiB, so honest listings were refused, with admission off too. A tenant may now hold at most three times what is left; twice refused the second of two large requests that used to fit.
 
 A burst of engines, with all three nodes and the generator on nine cores, and no waiting for the host:
 

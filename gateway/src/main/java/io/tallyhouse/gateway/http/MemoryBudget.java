@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Bounds the memory of the requests in progress, and keeps any one caller from taking it all. */
 final class MemoryBudget {
     /** A caller may hold this many times what is left, so however many are heavy, there is room for a lighter one. */
-    private static final int HELD_PER_FREE = 2;
+    private static final int HELD_PER_FREE = 3;
 
     private final long totalBytes;
     private final AtomicLong usedBytes = new AtomicLong();

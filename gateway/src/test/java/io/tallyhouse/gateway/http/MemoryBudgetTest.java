@@ -13,7 +13,7 @@ class MemoryBudgetTest {
     private final MemoryBudget budget = new MemoryBudget(TOTAL_BYTES);
 
     @ParameterizedTest
-    @CsvSource({"1, 150000000", "4, 30000000", "300, 500000"})
+    @CsvSource({"1, 150000000", "4, 30000000", "300, 400000"})
     void tenantsThatTakeAllTheyCanLeaveRoomForALighterOne(int heavy, long lighterBytes) {
         for (long piece = 0; piece < 2 * TOTAL_BYTES / PIECE_BYTES; piece++) {
             tryTake((int) (piece % heavy), PIECE_BYTES);
