@@ -34,7 +34,7 @@ The JDK's figure for the machine's load ignores `taskset`, so the meter reads th
 
 ## What the model found
 
-`SharedCoresTest` runs the real queues on a model of eight cores, with a manual clock. Five of its first 24 checks, the old ones included, failed.
+`SharedCoresTest` runs the real queues on a model of eight cores, with a manual clock. At first five of the 24 tests of admission failed, two of them old ones.
 
 - **A tenant's own 64 slots were the whole node.** A flood of small commits got 5.3 times the CPU of a flood of large ones. Own slots are now 64 only until the
   tenant has had requests waiting for 100 ms, then 16, and a tenant with requests waiting pays for them. That gave 2.8.
