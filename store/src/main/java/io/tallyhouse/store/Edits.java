@@ -1,12 +1,12 @@
 package io.tallyhouse.store;
 
 import io.tallyhouse.store.Database.Edit;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
@@ -82,9 +82,16 @@ final class Edits {
         return keysPut.get(Section.indexOf(from)).subSet(from, to).iterator();
     }
 
-    List<Edit> inOrder() {
-        List<Edit> edits = new ArrayList<>(latest.values());
-        edits.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-        return edits;
+    /** The puts and then the deletes, each in order, which is how RocksDB inserts fastest. */
+    Iterator<Edit> all() {
+        Stream<Edit> puts = keysPut.stream()
+                .flatMap(NavigableSet::stream)
+                .map(key -> latest.get(new Key(key)))
+                .filter(Objects::nonNull)
+                .filter(edit -> edit.value() != null);
+        Stream<Edit> deletes = latest.values().stream()
+                .filter(edit -> edit.value() == null)
+                .sorted((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+        return Stream.concat(puts, deletes).toList().iterator();
     }
 }

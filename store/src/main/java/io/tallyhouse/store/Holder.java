@@ -92,7 +92,7 @@ final class Holder {
         Compactor compactor = new Compactor(disk, copies, coordinator.clock(), settings.get(StoreSettings.ERASE));
         onceCaughtUp("compaction", compactor::compactAll);
         onceCaughtUp("erase", compactor::eraseLogIfDue);
-        jobs.repeat("checkpoint", CHECKPOINT_PAUSE, disk.log()::checkpoint);
+        jobs.repeat("checkpoint", CHECKPOINT_PAUSE, disk.log()::keepUp);
         onceCaughtUp("scrub", new Scrubber(disk, copies, coordinator.clock(), settings)::scrubIfDue);
     }
 

@@ -90,6 +90,9 @@ final class Index {
 
     /** Entries of the feed, or of its tombstones. */
     List<FeedEntry> entries(Section section, long after, long through, int limit) {
+        if (section == Section.TOMBSTONES && state.getTombstones() == 0) {
+            return List.of();
+        }
         return overlay.scan(
                 section.key(after + 1),
                 Section.after(section.key(through)),

@@ -89,7 +89,7 @@ final class Overlay {
     /** Syncs the ended lap to the database, together with {@code checkpoint}. */
     void storeEndedLap(Edit checkpoint) {
         database.write(Iterators.concat(
-                Iterators.singletonIterator(checkpoint), laps.ended().inOrder().iterator()));
+                Iterators.singletonIterator(checkpoint), laps.ended().all()));
         laps = new Laps(laps.open(), new Edits(0));
     }
 

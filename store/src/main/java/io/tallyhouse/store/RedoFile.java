@@ -37,7 +37,7 @@ final class RedoFile implements Closeable {
     private final Syncer syncer;
     private final FileChannel file;
     private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 20);
-    private long size;
+    private volatile long size;
 
     RedoFile(Path path, Syncer syncer) throws IOException {
         this.path = path;
@@ -61,11 +61,13 @@ final class RedoFile implements Closeable {
         record.putInt(0, checksum(record, length))
                 .put(ZEROS, 0, padded - record.position())
                 .put(ZEROS, 0, growth);
-        for (record.flip(); record.hasRemaining(); ) {
-            file.write(record, at.offset() + record.position());
+        int total = record.position();
+        for (int done = 0; done < total; ) {
+            // In pieces, since the JDK would keep a native copy as large as the largest record.
+            done += file.write(record.slice(done, Math.min(total - done, scratch.capacity())), at.offset() + done);
         }
         sync();
-        size = Math.max(size, at.offset() + record.limit());
+        size = Math.max(size, at.offset() + total);
         return new Position(at.offset() + padded, id);
     }
 
@@ -93,8 +95,8 @@ final class RedoFile implements Closeable {
     }
 
     /** The next record's sync makes it last. */
-    void truncate(long bytes) throws IOException {
-        size = file.truncate(bytes).size();
+    void empty() throws IOException {
+        size = file.truncate(0).size();
     }
 
     @Override

@@ -11,11 +11,11 @@ import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +30,12 @@ final class RedoLog implements Closeable {
     /** A lap ends early if its keys would take more of the heap than it may of the disk. */
     private static final int HEAP_BYTES_PER_KEY = 256;
 
+    private static final int SYNC_PACKS_AFTER_BYTES = 1 << 20;
+
     private static final class Lap {
         final int file;
         final Position start;
-        final Set<Long> packs = new HashSet<>();
+        final Set<Long> packs = ConcurrentHashMap.newKeySet();
         Position end;
         /** After a failed sync the kernel forgets that pages were dirty, so another would prove nothing. */
         volatile boolean packsInDoubt;
@@ -55,6 +57,7 @@ final class RedoLog implements Closeable {
     private final PackFiles packs;
     private final long lapBytes;
     private final Set<Integer> filesToErase = ConcurrentHashMap.newKeySet();
+    private final AtomicLong unsyncedBytes = new AtomicLong();
     private volatile Lap open;
     private volatile @Nullable Lap ended;
 
@@ -106,7 +109,7 @@ final class RedoLog implements Closeable {
         RedoFile file = files.get(open.file);
         boolean erasing = open.end.offset() == 0 && filesToErase.contains(open.file);
         if (erasing) {
-            file.truncate(0);
+            file.empty();
         }
         Redo.Builder builder = Redo.newBuilder();
         edits.forEach(edit -> builder.addEdits(edit.toRecord()));
@@ -120,6 +123,15 @@ final class RedoLog implements Closeable {
         if (erasing) {
             filesToErase.remove(open.file);
         }
+    }
+
+    /** Call often. Syncing a whole lap's packs at once would hold up every other sync on the disk. */
+    synchronized void keepUp() throws IOException {
+        if (unsyncedBytes.get() >= SYNC_PACKS_AFTER_BYTES) {
+            unsyncedBytes.set(0);
+            syncPacks(open.packs);
+        }
+        checkpoint();
     }
 
     /** Any thread. Frees the file of the lap that has ended, if there is one. */
@@ -168,12 +180,15 @@ final class RedoLog implements Closeable {
     private void endLap() {
         Lap lap = open;
         overlay.endLap();
-        open = lap.next();
         ended = lap;
+        open = lap.next();
     }
 
     private void apply(List<Edit> edits, Redo redo, Position end) {
-        redo.getExtentsList().forEach(extent -> open.packs.add(extent.getPack()));
+        for (Extent extent : redo.getExtentsList()) {
+            open.packs.add(extent.getPack());
+            unsyncedBytes.addAndGet(extent.getBlocks().size());
+        }
         open.end = end;
         overlay.apply(edits);
     }

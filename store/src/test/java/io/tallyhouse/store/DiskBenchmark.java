@@ -98,7 +98,7 @@ final class DiskBenchmark {
     }
 
     private void start(Jobs jobs, int perSecond) {
-        jobs.repeat("checkpoint", Duration.ofMillis(100), disk.log()::checkpoint);
+        jobs.repeat("checkpoint", Duration.ofMillis(100), disk.log()::keepUp);
         jobs.repeat("upload", PAUSE, () -> keepUploading(perSecond));
         jobs.repeat("read", Duration.ofMillis(50), this::read);
         jobs.repeat("delete", Duration.ofMillis(50), this::delete);

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +104,20 @@ class PowerLossTest {
     }
 
     @Test
+    void aBatchThatIsLargerThanALapIsReplayed() throws IOException {
+        open(image);
+        vote(IntStream.range(0, 3_000)
+                .mapToObj(number -> put("k".repeat(200) + number, 10))
+                .toList());
+        disk.close();
+        image.cutPower(directory());
+
+        open(image);
+
+        assertThat(contents()).isEqualTo(acknowledged);
+    }
+
+    @Test
     void aDamagedLogLeavesAnOldDiskThatKnowsIt() throws IOException {
         open(image);
         vote(List.of(put("a", 1_000)));
@@ -158,7 +173,7 @@ class PowerLossTest {
     private void step() {
         try {
             switch (random.nextInt(16)) {
-                case 0, 1 -> disk.log().checkpoint();
+                case 0, 1 -> disk.log().keepUp();
                 case 2 -> compactor().compactAll();
                 case 3 -> compactor().eraseLogIfDue();
                 case 4, 5 -> new Sweeper(disk, new Acknowledgements(Set::of)).purgeTombstones();
@@ -215,10 +230,12 @@ class PowerLossTest {
                         read(row.getKey(), row.getValue().getVote().getWrite()));
             }
         }
-        assertThat(index.entries(Section.FEED, 0, Long.MAX_VALUE, 100))
-                .map(FeedEntry::getKey)
-                .containsExactlyInAnyOrderElementsOf(Lists.transform(rows, Map.Entry::getKey));
-        assertThat(index.entries(Section.TOMBSTONES, 0, Long.MAX_VALUE, 100)).hasSize(rows.size() - found.size());
+        assertThat(index.entries(Section.FEED, 0, Long.MAX_VALUE, Integer.MAX_VALUE))
+                .satisfies(feed -> assertThat(
+                                feed.stream().map(FeedEntry::getKey).sorted().toList())
+                        .isEqualTo(Lists.transform(rows, Map.Entry::getKey)));
+        assertThat(index.entries(Section.TOMBSTONES, 0, Long.MAX_VALUE, Integer.MAX_VALUE))
+                .hasSize(rows.size() - found.size());
         assertThat(index.state().getObjects()).isEqualTo(found.size());
         return found;
     }

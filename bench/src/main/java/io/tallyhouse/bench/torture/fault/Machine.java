@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 
 /** One node's process and disk. */
 public final class Machine {
-    private static final Pattern DAMAGEABLE = Pattern.compile(
-            "store/(packs|files)/.*|store/index/.*\\.log|replicas/log/.*\\.log|replicas/groups/[^/]*/rows/.*\\.sst");
+    private static final Pattern DAMAGEABLE = Pattern.compile("store/(packs|files|redo)/.*|store/index/.*\\.log"
+            + "|replicas/log/.*\\.log|replicas/groups/[^/]*/rows/.*\\.sst");
     private static final int DAMAGED_FILES = 4;
     private static final int DAMAGED_BYTES = 16;
 
