@@ -46,3 +46,49 @@ Traps that we met in the design:
 - **The log holds deleted bytes,** for ever on a quiet node. Both files are emptied once in `store.erase-seconds`. The first attempt tracked which packs were in the log; a timer is simpler.
 - **A clean stop makes no checkpoint.** So every restart in every test replays.
 
+## What each change gained
+
+`DiskBenchmark` runs one real disk with 2.5 million idle rows, which are three times the block cache. It uploads 3,333 objects of 1 KB a second, which is a node's
+share of `peak` on nine machines. Each is looked up, followed by two partners, read, deleted after about 35 s, and purged. The figures are for one object on one holder.
+
+@TABLE@
+
+What we got wrong, in the order that we found it:
+
+- **Most of the compactions were our own doing.** A rule marked any file with 10,000 deletes among 20,000 entries for compaction, to keep the queues' scans short. Under a steady
+  load that is every flush, and each was pushed to the last level, so most of the index was rewritten every few seconds. The cost grew with the index. A file must now be
+  four fifths deletes, which only a large collection makes. The scans that run often start from a remembered position or are skipped when their queue is empty, except for
+  the loose files and the wanted copies, which step over their deletes until an ordinary compaction.
+- **A sorted map in Java was no cheaper than RocksDB's memtable.** It took 37% of the writer, in misses of the cache. A hash map now answers look-ups and takes overwrites and deletes, and only a
+  key's first put in a lap goes into a tree. That brought it to 22%, but the checkpoint then had to sort, which took back most of the gain.
+- **Not sorting is worse.** Side by side, the checkpoint cost 28 µs with a full sort, 37 in the hash map's order, and 24 with the puts read from their trees. Two runs of the same code
+  differed by 5% there, and by 1% for the writer.
+- **The writer hardly gained here.** This disk was so busy that the old writer got few batches, and shared their price among many uploads. Its gain is in the price of a batch, which counts where syncs are quick.
+
+Batches of a busy node begin 2 ms apart. That bounds a node to 500 flushes a second, or 0.45 a write at `peak` on nine machines, and adds 1 ms to an upload on average.
+A lone caller is not held up. `store.sync-spacing-ms` tries other values.
+
+@COSTS@
+
+## Evidence
+
+`PowerLossTest` runs one real disk. It keeps an image of each pack and log file at each sync, fails syncs at random, and on a cut keeps none, some or all of the sectors written since.
+RocksDB's files are left alone, since each of its writes is synced. Eleven bugs were planted one at a time:
+
+| bug | caught by |
+|---|---|
+| a record, a checkpoint's packs or a large batch's pack is not synced; a replay skips the bytes; a row's delete cancels its put; no checksum; a scan stops short; nothing is rewritten after a failed sync | the first version of the test |
+| a replay does not sync; it reads its own file first; an empty lap ends | nothing at first, so each got a scripted case |
+
+The store's other tests run with a log of 1 MB, so that their faults meet checkpoints.
+
+## Not done
+
+An object still costs a holder far more than its limit. What is left is mostly misses of the processor's cache, in code that runs for a few objects at a time.
+
+- **Finding that a new key has no row** is a fifth of the writer's time: three or four of RocksDB's partitioned filters. Whole filters, or one of our own, would need memory that grows with the store.
+- **A stored object is three entries:** its row, its place in the feed and its place in a pack. One list for a batch could replace the third, but compaction would then look up every dead key, which costs more
+  than deleting its entry. A pack whose objects have all died was already dropped whole, with no read.
+- **Tombstones that live across the end of a lap reach RocksDB.** They live about 2 s, and a lap about 7 s at this rate.
+- **Following the feeds** costs about 14 µs an object, and purging about 2 beside the writer's part. Neither was changed.
+- **A checkpoint writes about 15 MB at once** to RocksDB's log, which may hold up other syncs on that disk. We could not measure that here.

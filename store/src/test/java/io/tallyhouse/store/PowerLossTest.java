@@ -33,6 +33,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +119,49 @@ class PowerLossTest {
     }
 
     @Test
+    void anUnsyncedBatchThatARestartShowsIsNotLostLater() throws IOException {
+        open(image);
+        failToSync(() -> vote(List.of(put("a", 1_000))));
+        disk.close();
+        open(image);
+        assertThat(contents()).containsOnlyKeys("a");
+
+        disk.close();
+        image.cutPower(directory(), () -> 0);
+        open(image);
+
+        assertThat(contents()).containsOnlyKeys("a");
+    }
+
+    @Test
+    void aFailedBatchAtTheEndOfALapDoesNotHideTheNextLap() throws IOException {
+        open(image);
+        failToSync(() -> vote(List.of(put("failed", 1_000))));
+        disk.log().startErasing();
+        vote(List.of(put("a", 1_000)));
+
+        disk.close();
+        open(image);
+
+        assertThat(contents()).containsOnlyKeys("a");
+    }
+
+    @Test
+    void norDoesOneAtItsStart() throws IOException {
+        open(image);
+        disk.log().startErasing();
+        failToSync(() -> vote(List.of(put("failed", 1_000))));
+        disk.log().checkpoint();
+        vote(List.of(put("a", 1_000)));
+        disk.log().checkpoint();
+
+        disk.close();
+        open(image);
+
+        assertThat(contents()).containsOnlyKeys("a");
+    }
+
+    @Test
     void aDamagedLogLeavesAnOldDiskThatKnowsIt() throws IOException {
         open(image);
         vote(List.of(put("a", 1_000)));
@@ -168,6 +212,12 @@ class PowerLossTest {
 
         assertThat(MoreFiles.listFiles(directory().resolve("redo")))
                 .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("secret"));
+    }
+
+    private void failToSync(ThrowingCallable call) {
+        image.failAfter(0);
+        assertThatThrownBy(call).hasMessageContaining("cannot write");
+        image.failAfter(Integer.MAX_VALUE);
     }
 
     private void step() {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 
 /** Keeps what has been synced of a store's packs and redo log, so that a test can take the rest away. */
 final class SyncedImage implements Syncer {
@@ -41,12 +42,16 @@ final class SyncedImage implements Syncer {
     }
 
     /** For a closed store. Each file keeps none, some or all of the sectors that were written since its last sync. */
-    synchronized void cutPower(Path directory) throws IOException {
+    void cutPower(Path directory) throws IOException {
+        cutPower(directory, () -> random.nextInt(3) / 2.0);
+    }
+
+    synchronized void cutPower(Path directory, DoubleSupplier shareKept) throws IOException {
         for (String part : new String[] {"packs", "redo"}) {
             for (Path file : MoreFiles.listFiles(directory.resolve(part))) {
                 byte[] safe = synced.getOrDefault(file, new byte[0]);
                 byte[] written = Files.readAllBytes(file);
-                double kept = random.nextInt(3) / 2.0;
+                double kept = shareKept.getAsDouble();
                 byte[] left = Arrays.copyOf(safe, random.nextDouble() < kept ? written.length : safe.length);
                 for (int start = 0; start < Math.min(left.length, written.length); start += SECTOR_BYTES) {
                     if (random.nextDouble() < kept) {
