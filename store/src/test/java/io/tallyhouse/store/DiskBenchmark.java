@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -118,7 +119,7 @@ final class DiskBenchmark {
                 assertThat(disk.index().row(upload.getKey()).hasVote()).isFalse();
             }
             long ballot = coordinator.ballots().next();
-            var _ = disk.writer()
+            CompletableFuture<Void> stored = disk.writer()
                     .submit(1_000, batch -> batch.vote(ballot, upload))
                     .thenAccept(state -> {
                         batches.add(state.getStamp());
@@ -131,7 +132,8 @@ final class DiskBenchmark {
                     .setBlockCount(1)
                     .build());
             if (turn.size() == FILES_PER_TURN) {
-                unread.add(new Turn(System.nanoTime() + 3_000_000_000L, waiting.remove(table)));
+                waiting.remove(table);
+                var _ = stored.thenRun(() -> unread.add(new Turn(System.nanoTime() + 3_000_000_000L, turn)));
             }
         }
     }
