@@ -20,8 +20,9 @@ So the machine was idle for half of the run, and overloaded for a quarter. Besid
   comes first, or two Mavens would write the same files.
 - **`DiskPairsIT` runs alone,** in a second execution. A tag selects it, since `-Dit.test` overrides `includes` and would run a class twice.
   With it gone, the others run six at a time.
-- **Alphabetical order** puts the ten short SQL classes last. The file system's order had ended with torture's 200 s. Surefire's
-  `balanced` order needs a file of timings that each run rewrites.
+- **So does `TortureIT`,** which costs about three minutes. It used to run last by chance, as the machine emptied. At a load of 250 it failed
+  twice with no SQL answered for minutes, most likely because the sandbox runs at a low priority.
+- **Alphabetical order** puts the ten short SQL classes last. Surefire's `balanced` order needs a file of timings that each run rewrites.
 
 We did not put `DiskPairsIT` beside the unit tests, though that would save four minutes. Many of them run on real threads and timeouts.
 
@@ -44,3 +45,11 @@ still waits for all 24 shards to settle. Nothing was wrong with the node.
 
 Its replacement crashes first at a pace that would need 400 s, and also checks that expiry goes on by itself. It then crashes at full
 speed as before, and expects the same end.
+
+Torture had a race of its own. A run goes on until it has done enough, but it asked for five inserts only once one had ended. If the first
+ended after the faults, the run had stopped too soon and then failed for it. What it asks for now follows from the loads that it was given.
+
+## Not explained
+
+`RebuildIT`'s case of two empty stores once saw `check` exit with 1 and name no missing file, before the test showed what `check` had
+printed. A stoppage would have given another exit code, so it is not [the pause](false-stoppages.md). Seven more runs on four busy cores passed.

@@ -129,8 +129,9 @@ record Torture(
 
     /** A run that has failed already needs no more. */
     private boolean needsMore(History history) {
-        List<String> lacking =
-                Coverage.shortfalls(history).stream().map(Violation::evidence).toList();
+        List<String> lacking = Coverage.shortfalls(history, loads).stream()
+                .map(Violation::evidence)
+                .toList();
         boolean more =
                 !lacking.isEmpty() && history.all(Unexpected.class).findAny().isEmpty();
         if (more) {

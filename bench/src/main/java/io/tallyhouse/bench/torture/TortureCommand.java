@@ -147,22 +147,26 @@ public final class TortureCommand implements Subcommand {
 
     private History run(Path directory, PrintWriter out) throws IOException, InterruptedException {
         Duration length = Duration.ofSeconds(seconds);
-        Set<Load> chosenLoads = all ? EnumSet.allOf(Load.class) : loads;
         if (given.isGiven()) {
-            return new Witness(given.urls(), given.adminToken(), seed, length, chosenLoads, out).run();
+            return new Witness(given.urls(), given.adminToken(), seed, length, chosenLoads(), out).run();
         }
         List<Fault> unnamed = all ? List.of(Fault.values()) : Fault.basic();
-        return new Torture(directory, seed, length, faults.isEmpty() ? unnamed : faults, chosenLoads, settings, out)
+        return new Torture(directory, seed, length, faults.isEmpty() ? unnamed : faults, chosenLoads(), settings, out)
                 .run();
+    }
+
+    private Set<Load> chosenLoads() {
+        return all ? EnumSet.allOf(Load.class) : loads;
     }
 
     private boolean judge(History history) {
         PrintWriter out = spec.commandLine().getOut();
         out.println();
-        Coverage.of(history).forEach(count -> out.printf(Locale.ROOT, "%,9d  %s%n", count.done(), count.what()));
+        Coverage.of(history, chosenLoads())
+                .forEach(count -> out.printf(Locale.ROOT, "%,9d  %s%n", count.done(), count.what()));
         out.println();
         List<Violation> violations = new ArrayList<>(Checker.violations(history));
-        violations.addAll(Coverage.shortfalls(history));
+        violations.addAll(Coverage.shortfalls(history, chosenLoads()));
         for (Promise promise : Promise.values()) {
             List<Violation> own = violations.stream()
                     .filter(violation -> violation.promise() == promise)

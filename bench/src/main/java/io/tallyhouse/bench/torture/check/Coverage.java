@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.torture.check;
 
+import io.tallyhouse.bench.torture.client.Load;
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
 import io.tallyhouse.bench.torture.history.Event.Inserted;
@@ -18,6 +19,7 @@ import io.tallyhouse.bench.torture.history.Event.Used;
 import io.tallyhouse.bench.torture.history.History;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +30,11 @@ public final class Coverage {
 
     private Coverage() {}
 
-    public static List<Count> of(History history) {
+    /** @param loads those that the run was given, which must get work done even if none of theirs has ended yet */
+    public static List<Count> of(History history, Set<Load> loads) {
+        boolean ingest = loads.contains(Load.INGEST);
+        boolean sql = loads.contains(Load.SQL) || shows(history, Inserted.class);
+        boolean revocation = loads.contains(Load.REVOCATION) || shows(history, Revoked.class);
         long fromUs = history.all(Struck.class)
                 .mapToLong(fault -> fault.span().beginUs())
                 .min()
@@ -56,7 +62,7 @@ public final class Coverage {
                         "  posts of events",
                         landed.stream(),
                         sent -> sent.terms() == Terms.POST,
-                        commits.stream().anyMatch(Outcome::isPost) ? 20 : 0),
+                        ingest || commits.stream().anyMatch(Outcome::isPost) ? 20 : 0),
                 count("commits refused", commits.stream(), Outcome::wasRefused, 3),
                 count("commits left in doubt", commits.stream(), Outcome::isInDoubt, 0),
                 count(
@@ -71,17 +77,9 @@ public final class Coverage {
                         faulty.all(RowsSeen.class),
                         read -> read.client().equals("iceberg"),
                         1),
-                count("queries answered", faulty.all(Selected.class), _ -> true, leastIf(history, Inserted.class, 5)),
-                count(
-                        "inserts finished",
-                        faulty.all(Inserted.class),
-                        insert -> insert.status() == 200,
-                        leastIf(history, Inserted.class, 5)),
-                count(
-                        "uses a minute after revocation",
-                        lateUses(history),
-                        _ -> true,
-                        leastIf(history, Revoked.class, 5)),
+                count("queries answered", faulty.all(Selected.class), _ -> true, sql ? 5 : 0),
+                count("inserts finished", faulty.all(Inserted.class), insert -> insert.status() == 200, sql ? 5 : 0),
+                count("uses a minute after revocation", lateUses(history), _ -> true, revocation ? 5 : 0),
                 count("snapshots found expired", faulty.all(Probed.class), probe -> probe.status() == 410, 10),
                 count("changes of a name", faulty.all(Named.class), _ -> true, 4),
                 count("names looked up", faulty.all(NameSeen.class), _ -> true, 50),
@@ -89,17 +87,17 @@ public final class Coverage {
                 count("trespasses refused", faulty.all(Trespass.class), trespass -> trespass.status() == 403, 10));
     }
 
-    public static List<Violation> shortfalls(History history) {
-        return of(history).stream()
+    public static List<Violation> shortfalls(History history, Set<Load> loads) {
+        return of(history, loads).stream()
                 .filter(count -> count.done() < count.least())
                 .map(count ->
                         Promise.EXERCISED.brokenBy("%s: %d of %d", count.what().strip(), count.done(), count.least()))
                 .toList();
     }
 
-    /** For a load that not every run has. */
-    private static long leastIf(History history, Class<? extends Event> sign, long least) {
-        return history.all(sign).findAny().isPresent() ? least : 0;
+    /** A saved record does not say which loads its run had. */
+    private static boolean shows(History history, Class<? extends Event> sign) {
+        return history.all(sign).findAny().isPresent();
     }
 
     private static Stream<Used> lateUses(History history) {

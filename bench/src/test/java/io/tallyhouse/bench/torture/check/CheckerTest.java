@@ -2,6 +2,7 @@ package io.tallyhouse.bench.torture.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.bench.torture.client.Load;
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.Answered;
 import io.tallyhouse.bench.torture.history.Event.DisksFull;
@@ -27,6 +28,7 @@ import io.tallyhouse.bench.torture.history.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,8 +85,17 @@ class CheckerTest {
     @Test
     void aRecordOfNextToNothingFails() {
         history.add(new Struck(at(0), "KILL"));
-        assertThat(Coverage.shortfalls(history))
+        assertThat(Coverage.shortfalls(history, Set.of()))
                 .anyMatch(shortfall -> shortfall.evidence().contains("commits acknowledged"));
+    }
+
+    @Test
+    void aLoadThatHasFinishedNothingYetFallsShort() {
+        history.add(new Struck(at(0), "KILL"));
+        assertThat(Coverage.shortfalls(history, Set.of(Load.SQL)))
+                .anyMatch(shortfall -> shortfall.evidence().contains("inserts finished"));
+        assertThat(Coverage.shortfalls(history, Set.of()))
+                .noneMatch(shortfall -> shortfall.evidence().contains("inserts finished"));
     }
 
     @Test
