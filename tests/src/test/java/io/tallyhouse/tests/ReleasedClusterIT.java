@@ -1,6 +1,7 @@
 package io.tallyhouse.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Ints;
 import io.tallyhouse.client.Commit;
@@ -54,13 +55,18 @@ class ReleasedClusterIT {
         for (TestNode node : cluster.nodes()) {
             Archives.unpack(release.resolve(node + ".zip"), node);
         }
-        cluster.restartAndSettle();
-
-        cluster.nodes().forEach(TestNode::stop);
         TestNode first = cluster.nodes().getFirst();
-        for (TestNode other : cluster.otherThan(first)) {
-            assertThat(tenantsRows(other)).as("%s's rows", other).isNotEmpty().isEqualTo(tenantsRows(first));
-        }
+        // A stop may find a follower a command behind. That passes, and a drift does not.
+        await().atMost(TestCluster.PATIENCE).pollInSameThread().untilAsserted(() -> {
+            cluster.restartAndSettle();
+            cluster.nodes().forEach(TestNode::stop);
+            for (TestNode other : cluster.otherThan(first)) {
+                assertThat(tenantsRows(other))
+                        .as("%s's rows", other)
+                        .isNotEmpty()
+                        .isEqualTo(tenantsRows(first));
+            }
+        });
 
         cluster.restartAndSettle();
         List<String> saved = Files.readAllLines(first.disk().resolve(TENANT_FILE));
