@@ -49,7 +49,7 @@ speed as before, and expects the same end.
 Torture had a race of its own. A run goes on until it has done enough, but it asked for five inserts only once one had ended. If the first
 ended after the faults, the run had stopped too soon and then failed for it. What it asks for now follows from the loads that it was given.
 That does not make it pass on a starved machine. On four cores at a load of 150, the first statement took 204 s, and five had not ended after
-six minutes. The others took 15 to 330 s, and no answer was wrong. Going on with the faults also restarts such statements.
+six minutes. The others took 6 to 330 s, and mostly 0.3 s once the writers had stopped. No answer was wrong. Going on with the faults also restarts such statements.
 
 ## Not explained
 
