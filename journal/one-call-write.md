@@ -104,6 +104,18 @@ a node starts that process, which takes a second or more.
 rewrite a file whose partition the client already knows, so those still take two steps. A posted file has no count of NaNs, so SQL cannot skip it for a filter such as
 `level > 5` until compaction has rewritten it.
 
+## Under faults
+
+`PostedFilesUnderFaultsIT` was written from the API's page, without reading the route. Nine senders post kept and rewritten files while a leader is killed, another is paused and a column is added. Then all nodes
+lose their memory at once. Some posts go to two nodes together, and some are never resent. The record of every attempt is held against these promises:
+
+- Only 200, 429, 500 or no reply is seen, and all of a key's successes are the same answer, after the restart and after compaction too.
+- A post is there whole and once, or not at all. An acknowledged one is there, and one that got only 429s is not.
+- The snapshot that a receipt names is the first with its rows. This is checked for the posts that were resent most.
+- Another file under a used key gets a 400, and a kept file is stored byte for byte.
+
+It found nothing in four runs. Another, which counted its answers, had 1,555 successes, 8 unknown outcomes and 368 without a reply, but no 429, so that promise was not put to the test.
+
 ## The whole write
 
 `bench commit --one-call` times it against the same command without the flag. [On nine full machines](write-path.md#the-first-round-of-changes) it

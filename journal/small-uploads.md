@@ -80,7 +80,7 @@ the request's deadline, and `TwoFaultsTest` caught it saying `UNKNOWN` of a refu
 **This was built and then reverted, with the spacing of batches.** Commit 899505e has both, and the tests named below. It passed real power cuts,
 but in `TortureIT` a node whose disk had been full never wrote again. The log retried its checkpoint with RocksDB's `SyncWAL`, which on a
 log writer that has failed raises a background error, and RocksDB did not resume. A synced empty write in its place
-is the next thing to try. Test it on a disk that really fills: the model in `RedoLogTest` could not show this.
+is the next thing to try. Test it on a disk that really fills: the model in `RedoLogTest` could not show this. [A second design](store-log.md) is in use.
 
 | option | against |
 |---|---|
@@ -145,4 +145,4 @@ machines did, seven times, four of them on all three nodes at once, with unsynce
 
 ## Not done
 
-- **Index writes** are still three for a put, five for a delete and three for its purge, on each holder.
+- **Index writes** were three for a put, five for a delete and three for its purge, on each holder. [Seven of those](store-log.md) now reach RocksDB.

@@ -26,8 +26,8 @@ RocksDB's own blob files would have replaced the packs and their compactor, and 
 They write every byte twice, free space only as compaction happens to pass, and one damaged blob met by a compaction stops
 the whole database, where we want to replace one object.
 
-One thread appends to the pack, syncs it, and then syncs the index. The two syncs are why a lone put takes 2 ms, and why
-64 writers reach only 14,000 a second. A [redo log](small-uploads.md) saved one, and was withdrawn.
+One thread appended to the pack, synced it, and then synced the index. The two syncs are why a lone put took 2 ms, and why
+64 writers reached only 14,000 a second. A [redo log](store-log.md) now saves one.
 
 Packs hold no headers. The index lists each pack's objects, so compaction never parses damaged bytes. The price is that
 a lost index cannot be rebuilt from the packs, only from the other nodes.

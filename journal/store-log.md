@@ -51,7 +51,26 @@ Traps that we met in the design:
 `DiskBenchmark` runs one real disk with 2.5 million idle rows, which are three times the block cache. It uploads 3,333 objects of 1 KB a second, which is a node's
 share of `peak` on nine machines. Each is looked up, followed by two partners, read, deleted after about 35 s, and purged. The figures are for one object on one holder.
 
-@TABLE@
+| old and new side by side, 60 s | before | after |
+|---|---|---|
+| the writer, µs | 113 | 100 |
+| checkpoints, µs | | 29 |
+| RocksDB's flushes and compactions, µs | 142 | 11 |
+| the threads that follow, read, delete, purge and compact, µs | 39 | 36 |
+| **the whole process,** with the generator and the collector, µs | **353** | **255** |
+| edits that reach RocksDB | 11.2 | 7.1 |
+| batches | 0.06 | 0.08 |
+| syncs, at two a batch and then one | 0.12 | 0.08 |
+| bytes written | 16,200 | 5,100 |
+
+The syncs leave out those of checkpoints and compactions, which are a few a second. Two earlier pairs show the steps. The first had a life of about 12 s.
+
+| µs, old and new | the writer | checkpoints | RocksDB | the process |
+|---|---|---|---|---|
+| the log, under a sorted map | 88, 110 | 11 | 158, 70 | 345, 318 |
+| a hash map, and the new rule for deletes | 99, 105 | 29 | 175, 14 | 388, 285 |
+
+The new code of those two ran under a profiler. Opening a pack once for each request took a read from 22 µs to 17.
 
 What we got wrong, in the order that we found it:
 
@@ -68,7 +87,10 @@ What we got wrong, in the order that we found it:
 Batches of a busy node begin 2 ms apart. That bounds a node to 500 flushes a second, or 0.45 a write at `peak` on nine machines, and adds 1 ms to an upload on average.
 A lone caller is not held up. `store.sync-spacing-ms` tries other values.
 
-@COSTS@
+What it costs elsewhere: a small object's bytes are written twice, the log takes 128 MiB of disk, and two laps' edits may take about as much heap. A start with a
+replay took 1 s more CPU in one run, and 3 s more in another. We did not measure puts of tens or hundreds of KB, which pay most for the second copy.
+
+The packs are synced after each MiB, since a lap's 25 MB in one sync would hold up the disk's other syncs. That rests on reasoning alone.
 
 ## Evidence
 
@@ -81,6 +103,12 @@ RocksDB's files are left alone, since each of its writes is synced. Eleven bugs 
 | a replay does not sync; it reads its own file first; an empty lap ends | nothing at first, so each got a scripted case |
 
 The store's other tests run with a log of 1 MB, so that their faults meet checkpoints.
+
+A checkpoint on a full disk is what ended the first attempt, and no test in the build makes one. By hand, one disk with a log of 400 KB ran on a tmpfs that was filled to the last
+byte three times. Each time RocksDB's write failed, batches were refused once the lap was full, and they went on 0.5 to 2.9 s after the space came back. A restart found every acknowledged object.
+
+`TortureIT`'s case with full disks passed on the first version. On the last, at a load average of 250, it kept every promise about data and failed one: a SELECT was still running after six minutes.
+No query had been answered in that run's first four minutes, so its process was probably starved, but we did not prove it. Its other case passed. So did seed 5 with `damaged_files`, which now strikes this log too.
 
 ## Not done
 
