@@ -19,7 +19,7 @@ What they showed of the old code:
 - A commit made 3.8 messages in 3.3 writes, and 1.9 syncs.
 - **TCP added packets of its own.** Appends went on the connection that the leader had dialled, and
   their answers on the one that the follower had dialled. Linux delays an acknowledgement only where it has seen data go back.
-- A command found its group's entry in flight about 3 times in 10, and then waited for up to a round trip and a sync.
+- By arithmetic, a command found its group's entry in flight about 3 times in 10, and then waited for up to a round trip and a sync.
 
 ## What can be had
 
@@ -73,6 +73,19 @@ The loop, at a node's rate at `peak`, with 0.85 ms added to each message and the
 
 The CPU fell less than the counts, and by little more than that machine's noise. It includes the timers that add the delay. The busier the machine, the more
 both versions batch, and the second run after the change met the busiest.
+
+## On nine machines
+
+These are single runs of whole writes at `peak`, in the steady state. The second has the rounds, the spares and Raft's one connection, but also changes to the store,
+the rows and maintenance, so it does not show ours alone. It lacks the next two sections' changes, which have not been timed there. Neither have other gaps.
+
+| | CPU a write, ms | packets | commit p99, ms | Raft and log threads, ms a write |
+|---|---|---|---|---|
+| `d4018a7` | 4.41 | 11.3 | 84 | 0.29 |
+| `5465721` | 3.44 | 9.0 | 28 | about 0.39, by their share of a profile |
+
+So **the Raft and log threads did not get cheaper there.** The first run's machines were full, and full machines batch by themselves; a group now also makes more
+and smaller entries. We have not told these two apart. The aims of 5 packets, 0.7 flushes and a p99 of 10 ms are all missed.
 
 ## Followers' runs
 
@@ -131,8 +144,8 @@ still has a heartbeat and a tick of its own, so that CPU grows with the groups, 
 
 ## The simulation's aim
 
-After these changes, the planted read without a majority was first caught by seed 279 of 300, and the acknowledgement before the sync by seed 114. Both had
-always needed luck. Two new faults aim at them: every disk stalls and then loses power, and a node wakes from a pause unable to hear. The second caught nothing
+After these changes, the planted read without a majority was first caught by seed 279 of 300, and the acknowledgement before the sync by seed 114. Before,
+they were 41 and 5, so both depended on luck. Two new faults aim at them: every disk stalls and then loses power, and a node wakes from a pause unable to hear. The second caught nothing
 in 100 seeds, because the clients had left that node by then, so it now brings a client of its own. They catch the two bugs in 11 of 100 seeds and 2 of 40.
 
 ## Not built
@@ -142,4 +155,4 @@ in 100 seeds, because the clients had left that node by then, so it now brings a
 | The store's messages in Raft's packets | By the formulas it would save about 0.7 packets more a write. But the store's handlers would run on the Raft thread, ahead of commits, or need a wake-up more. |
 | Spares only when a commit is late | It would save about 0.5 writes a commit. But lateness shows only after 3 ms, and on a timer, so a stall would cost 3 ms more than it does now. |
 | Acknowledging from the log's thread | Netty writes to a socket only on its own thread. |
-| Fewer, larger groups | Rounds already share the packets and syncs. A group's commands are applied one after another, so fewer groups would lower the highest rate. |
+| Fewer, larger groups | Rounds already share the packets and syncs. On nine machines, 18 shards in place of 72 gave 3.31 ms, 8.7 packets and 1.02 flushes a write against 3.44, 9.0 and 1.09, in one run each, on different commits. A group's commands are applied one after another, so fewer groups would lower the highest rate. |

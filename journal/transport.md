@@ -24,6 +24,8 @@ followers and back. At 50,000 commits a second that is a few hundred thousand me
   stranger gets nothing to guess against, a recording is useless, and a node that has taken over another's address never
   gets its messages. Later frames are neither encrypted nor signed, which is why listening beyond loopback needs consent.
 
+Later, two services came to share a connection both ways, and most heartbeats stopped; see [frames.md](frames.md).
+
 ## Measurements
 
 A throwaway program: two transports in one JVM (ZGC) over loopback, 1 KB calls with 32-byte replies on one connection,
