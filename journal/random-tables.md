@@ -93,7 +93,9 @@ row. **Nine seeds failed.** The seven that were not simply left out pass on `fa0
 | 10138, 10671 | A `not-starts-with` skipped a `truncate` partition. | PyIceberg's; now left out. |
 | 10911 | PyIceberg missed rows of a null struct, for `is-null` on a field that had been required. | PyIceberg's. It binds the filter again to each file's schema, where the field is still required, and `is-null` becomes false. Its plan is right. Shown with no server, and left out only for its scans, and only for rows whose struct is null. |
 
-In the next run, from seed 20000 on, seed 20089 had PyIceberg append under an identity partition of 150 `é`. It escapes the value into the file's key,
+The hour was then repeated on `44b6211`, from seed 10000 on: 1,239 tables, and none failed.
+
+After the tail of appends and the manifests made in memory, a run of 28 minutes on `e68ec02` drew 647 tables from seed 20000 on, and one failed. Seed 20089 had PyIceberg append under an identity partition of 150 `é`. It escapes the value into the file's key,
 which passed the 1,024 bytes that we and S3 allow, and the upload was refused with that reason. The test now accepts that refusal, for a key of that
 length only, and goes on to check that nothing changed.
 

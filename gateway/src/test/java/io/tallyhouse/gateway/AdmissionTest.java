@@ -200,6 +200,12 @@ class AdmissionTest {
         assertThat(new String(second.getInputStream().readAllBytes(), UTF_8))
                 .startsWith("HTTP/1.1 429")
                 .contains("'connections' of 1");
+        assertThat(gateway.operator()
+                        .get("/admin/v1/tenants/acme/usage")
+                        .ok()
+                        .get("refused")
+                        .asLong())
+                .isEqualTo(1);
         first.close();
         await().until(() -> status(open(request("GET", "/v1/config", acme, ""))) == 200);
     }

@@ -51,7 +51,7 @@ public final class Rehearsal {
             for (int merge = 0; merge < MERGES; merge++) {
                 merge(readers);
             }
-        } catch (InterruptedException | RequestException stopped) {
+        } catch (InterruptedException | RequestException | UnreadableFileException stopped) {
             LOG.debug("The rehearsal of compaction was cut short", stopped);
         }
     }
