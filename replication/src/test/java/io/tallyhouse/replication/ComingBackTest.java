@@ -195,6 +195,30 @@ class ComingBackTest {
         }
     }
 
+    @Test
+    void damageThatNoRequestReadsIsFoundAndMended() throws IOException {
+        cluster = TestCluster.ofThree(directory, Map.of());
+        cluster.fill("a", 20);
+        TestNode c = cluster.node("c");
+        cluster.countOn("c");
+        c.stop();
+        for (Path file : c.files()) {
+            if (file.toString().endsWith(".sst") && Files.size(file) > 100_000) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[50_000] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+
+        cluster.start("c");
+
+        TestCluster.eventually()
+                .ignoreExceptions()
+                .until(() -> c.files().stream().anyMatch(file -> file.toString().contains("rows.damaged")));
+        cluster.awaitHealthy();
+        assertThat(cluster.countOn("c")).isEqualTo(20);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/MANIFEST-", ".sst", "/log/"})
     void aReplicaThatLostFilesRejoins(String partOfName) throws IOException {

@@ -130,6 +130,7 @@ public final class LocalReplicas implements AutoCloseable {
                 replicas,
                 hosted -> hosted.values().stream().mapToLong(Replica::rowBytes).sum());
         tidyLater();
+        new RowScrubber(replicas.values(), platform).start();
     }
 
     public Optional<Replica> find(int group) {

@@ -24,14 +24,17 @@ import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,7 @@ public final class Replica {
     private volatile List<String> nodes;
     private volatile @Nullable Session session;
     private volatile long rowBytes;
+    private volatile OptionalLong scrubbedNanos = OptionalLong.empty();
     private CompletableFuture<?> filesFree;
     private boolean closed;
 
@@ -131,9 +135,17 @@ public final class Replica {
         if (request.hasOpen() && context.disks().ownIsFull()) {
             return failedFuture(diskIsFull());
         }
-        return Disk.submit(
-                context.platform().disk(),
-                () -> copySource.serve(fromNode, request, openSession().rows().orElseThrow(this::notOpen)));
+        return Disk.submit(context.platform().disk(), () -> {
+            Session current = openSession();
+            try {
+                return copySource.serve(fromNode, request, current.rows().orElseThrow(this::notOpen));
+            } catch (UncheckedIOException | DamagedException rowsFailed) {
+                // They stay failed until reopened, and a group that waits for this copy has no command to find that
+                // out.
+                context.loop().execute(() -> stopped(current, rowsFailed));
+                throw rowsFailed;
+            }
+        });
     }
 
     public CompletableFuture<Void> vouch() {
@@ -186,16 +198,37 @@ public final class Replica {
     /** Waits for the disk. */
     public void tidy(boolean flush) throws IOException {
         copySource.endIdleLoans();
+        withRows(rows -> {
+            if (flush) {
+                rows.flush(context.log()::flushedThrough);
+            }
+            rowBytes = rows.sizeBytes();
+        });
+    }
+
+    /** Waits for the disk, and returns how many bytes it checked: none if the rows are not open, or not due. */
+    long scrubIfDue(Duration period) {
+        long nowNanos = context.platform().nanoTime();
+        if (scrubbedNanos.isPresent() && nowNanos - scrubbedNanos.getAsLong() < period.toNanos()) {
+            return 0;
+        }
+        AtomicLong bytes = new AtomicLong();
+        withRows(rows -> {
+            scrubbedNanos = OptionalLong.of(nowNanos);
+            bytes.set(rows.sizeBytes());
+            rows.verify();
+        });
+        return bytes.get();
+    }
+
+    private void withRows(Consumer<RowStore> work) {
         Session current = session;
         RowStore rows = current == null ? null : current.rows().orElse(null);
         if (current != null && rows != null) {
             try {
-                if (flush) {
-                    rows.flush(context.log()::flushedThrough);
-                }
-                rowBytes = rows.sizeBytes();
+                work.accept(rows);
             } catch (RequestException stoppedMeanwhile) {
-                LOG.debug("Group {} stopped before its flush", context.group());
+                LOG.debug("Group {} stopped before its upkeep", context.group());
             } catch (RuntimeException problem) {
                 context.loop().execute(() -> stopped(current, problem));
             }

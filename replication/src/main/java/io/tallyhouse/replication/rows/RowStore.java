@@ -82,7 +82,7 @@ public final class RowStore {
     public static void verify(Path directory, Databases databases) {
         RowStore store = open(directory, databases);
         try {
-            store.database.verify();
+            store.verify();
         } finally {
             store.closeNow();
         }
@@ -173,6 +173,16 @@ public final class RowStore {
             long index = store();
             database.flush();
             flushedThrough.accept(index);
+        } finally {
+            release();
+        }
+    }
+
+    /** Reads every stored block against its checksum, while the rows serve. */
+    public void verify() {
+        use();
+        try {
+            database.verify();
         } finally {
             release();
         }

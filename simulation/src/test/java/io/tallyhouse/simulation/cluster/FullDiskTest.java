@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What full disks must still allow. The random runs check only that they cause no wrong answer, and heal. */
@@ -47,5 +50,37 @@ class FullDiskTest extends ScriptedRun {
             write(survivor);
             leader.start();
         });
+    }
+
+    /** The only whole replica takes no command until another has copied it, so nothing else would show it the error. */
+    @ParameterizedTest
+    @MethodSource("diskSteps")
+    void aReplicaWhoseDiskFillsWhileItLendsItsRowsLendsThemLater(int diskSteps) {
+        logRetainedBytes = 8192;
+        run(1, 3, () -> {
+            Machine whole = leader();
+            List<Machine> others =
+                    holders.stream().filter(holder -> holder != whole).toList();
+            others.getFirst().kill();
+            for (int count = 0; count < 300; count++) {
+                write(whole);
+            }
+            world.sleep(3 * SECOND);
+            others.getLast().losePower();
+            others.getLast().drive().empty();
+            // It now has only the end of its log, so the laggard needs a copy too.
+            whole.kill();
+            whole.start();
+            world.sleep(SECOND);
+            whole.drive().inSteps(diskSteps, () -> {
+                whole.drive().setFreeBytes(0);
+                world.after(SECOND / 2, () -> whole.drive().setFreeBytes(Long.MAX_VALUE));
+            });
+            others.forEach(Machine::start);
+        });
+    }
+
+    private static IntStream diskSteps() {
+        return IntStream.rangeClosed(1, 30);
     }
 }

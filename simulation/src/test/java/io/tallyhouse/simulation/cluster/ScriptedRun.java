@@ -16,11 +16,13 @@ abstract class ScriptedRun {
     World world;
     Cluster cluster;
     List<Machine> holders;
+    int logRetainedBytes = 1 << 20;
 
     /** The cluster is healthy before the steps, and must be again after them. */
     void run(long seed, int replicas, Runnable steps) {
         world = new World(seed, _ -> {});
-        cluster = new Cluster(world, replicas, Map.of("replication.log-retained-bytes", "1048576"));
+        cluster = new Cluster(
+                world, replicas, Map.of("replication.log-retained-bytes", Integer.toString(logRetainedBytes)));
         holders = cluster.members(1).stream().map(cluster.network()::machine).toList();
         world.after(120 * SECOND, () -> world.violated("the test takes too long"));
         Outcome outcome = world.run(() -> {
