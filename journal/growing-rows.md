@@ -65,6 +65,32 @@ run's 18.1: one second had a p99 of 41.15, and we do not know why. A commit stil
 The two runs are no controlled comparison. The first grew in two steps and had 0.26 cores stolen, and other changes lie between them.
 Pacing also puts work off, and we did not measure whether compactions keep up over a longer run.
 
+## It was mostly our own rule
+
+We had blamed the overlap of busy and idle tables, and paced the work instead of asking why there was so much. A loop over a small file's whole
+life (`FileLifeBenchmark`, 1,250 busy tables, snapshots kept for 30 s) showed the growth at a far smaller size. Each row is one run on an 8-core machine,
+four or five at a time, with the pace off. The idle tables are 6,000 of 66 files each.
+
+| µs a file on one replica | RocksDB's threads | the look for due work | rows, MB |
+|---|---|---|---|
+| no idle tables | 65 | 64 | 31 |
+| idle tables | **300** | 88 | 131 |
+| the same, with LZ4 at the bottom in place of Zstandard | 284 | | 178 |
+| no idle tables, no compaction on deletes | 27 | | 62 |
+| **idle tables, no compaction on deletes** | **83** | 116 | 160 |
+| that with LZ4, and batches of 1,024 rows | 53 | 226 | 231 |
+| that with LZ4, and merging at 8 flushes | 59 | | 168 |
+| that with LZ4, and universal compaction | 45 | | 209 |
+
+A rule marked any file with 5,000 deletes among 10,000 entries for compaction, to keep the queues' scans short. In the steady state half of all
+writes are deletes, so it marked every flush, and pushed each to the last level through all the idle rows. The first experiment above had no deletes, and so
+could not see it. A file now needs a run of 49,000 among 50,000, and the scans [remember where to start](due-work.md). We measured the rule's absence, and not that threshold.
+
+LZ4 would save a third of what is left for 45% more disk, and universal compaction a little more, at the price given above. We took neither: since
+[the tail](append-tail.md), these threads are under 5% of a node. The cost still grew threefold with the idle tables, so flatness is not reached.
+
+**The old rule had been scrubbing the rows for us.** With it gone, [damage lay unnoticed](torture.md#damage-that-waited), and the rows needed a scrub of their own.
+
 ## Not built
 
 Keeping recent rows in a database of their own, so that idle tables are never rewritten, would take the size out of it

@@ -116,6 +116,15 @@ The vouches are a real loss of strictness. Faults in a run are so dense that a l
 those runs can no longer demand that it heal unaided. A review pointed out that this also excused a reboot that came long after the loss. One
 kind of pair now strikes 12 s apart, and gets no operator.
 
+## The long run after the rounds
+
+With [our own appends](frames.md) and two new faults, one of 100,048 seeds failed, and gave no wrong answer. In seed 89672 a shard's only whole replica had its
+disk fill during the checkpoint that its new partner was to copy. That fails the rows until they are reopened. Only the borrower got the error, and the replica
+would have learned of it from its next command, which needed that very partner. A failed checkpoint now reopens the rows.
+
+Scripting it took four tries, and the first three passed without the fix. The partner must really need a copy, so the leader must have restarted and lost
+the entries in its memory; and the disk must fill at one of three steps, so the test tries each of 30. With the fix and the scrub of rows, seeds 1 to 100,032 pass.
+
 ## Not covered
 
 The store, names and tenants, the root group and its planner, staged commits, compaction, and a graceful stop. Nor does a

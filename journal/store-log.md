@@ -92,6 +92,27 @@ replay took 1 s more CPU in one run, and 3 s more in another. We did not measure
 
 The packs are synced after each MiB, since a lap's 25 MB in one sync would hold up the disk's other syncs. That rests on reasoning alone.
 
+## On separate machines
+
+The loop's gain did not show. Three servers and a generator of 8 cores ran at a third of `peak`, which is the same load for each server, with and without the log's four commits, and then
+swapped machines. Without the log, the index also has its old rule for deletes.
+
+    ./tallyhouse bench commit --steady --skew 0 --rate 3334 --tables 4000 --stagger 110 --seconds 45
+
+| machines | | CPU a write, ms | flushes | commit p99 | whole write p50 / p99 | round trip p50 |
+|---|---|---|---|---|---|---|
+| first | the log | 3.05 | 1.06 | 34 | 26 / 61 | 2.7 |
+| first | none | 2.77 | 1.29 | 29 | 34 / 67 | 4.3 |
+| second | the log | 2.84 | 1.32 | 18 | 18 / 38 | 2.5 |
+| second | none | 2.76 | 1.68 | 18 | 23 / 46 | 3.5 |
+| third | the log, of 16 MiB | 3.16 | 1.16 | 26 | 23 / 53 | 2.6 |
+| third | the log, with the waits that gather syncs and packets halved or off | 3.21 | 1.43 | 18 | 17 / 41 | 2.1 |
+
+Two more runs, on a fourth set with a badly starved machine, gave no figures. The log costs 3 to 10% **more** CPU, mostly in checkpoints and in the collector, which
+must trace the overlay's many small objects. It saves a fifth of the flushes, and the whole write was quicker in both pairs. The bare round trip was slower
+in both runs without it, and we do not know whether the flushes caused that or the hosts did. We kept the log for the wait, on that thin evidence.
+On nine machines the collector took 0.25 to 0.6 cores of each server, so an overlay that is not made of objects is the next thing to try.
+
 ## Evidence
 
 `PowerLossTest` runs one real disk. It keeps an image of each pack and log file at each sync, fails syncs at random, and on a cut keeps none, some or all of the sectors written since.

@@ -166,6 +166,27 @@ behind a standing queue each was reported unknown as soon as it was appended, an
 load average of about 20, the same command kept every promise through 22 faults and 30,915 commits. Both the code and the load had
 changed, so this does not show which mattered.
 
+## Damage that waited
+
+On `f2bf85a`, `--seconds 300 --seed 6` failed on a machine of 8 cores: shard 2 stopped for good, and said that two disks were empty or old. It was right.
+
+| seconds | |
+|---|---|
+| 272 | Bytes are overwritten in node1's files. It restarts, finds the damage in two other shards, mends them, and is healthy. |
+| 293 | Node3 is killed, and recorded as out. |
+| 296 | Node1 happens to read a damaged block of shard 2, sets its rows aside, and starts to copy node2's. |
+| 297 | Node2's disk is emptied. |
+
+The test had waited for a healthy cluster, as an operator would, so the fault was ours: nothing looked for damage in the rows. RocksDB's compactions used
+to rewrite everything within seconds, which hid that until [we stopped them](growing-rows.md#it-was-mostly-our-own-rule). On a real cluster the
+wait could have been months. A node now checks all its rows after each start, and then daily.
+
+We did not make the check a condition of health, since at full size it takes over a minute and a restart should take 15 s. So a window remains in which
+damage is not yet known. The check reads each group whole and then rests, for an average of 100 MiB a second; we have not measured what that does to commits.
+
+The same run also reported a name that "should have shown" no table. We read that as an effect of the abort: of two racing creates one had won and
+the other still waited for shard 2, and the winner is recorded only when both have ended.
+
 ## Seed 41
 
 `--all --seconds 150 --seed 41` on `edf5534` failed twice over. While one node's clock was stepped, its worker signed S3 requests by the
