@@ -109,7 +109,12 @@ class CompactionIT {
     /** A reader sees each row that was acknowledged before it began, once, and no gap. */
     private static void read(Written each) {
         long before = each.acknowledged().get();
-        List<Long> ids = persist(() -> Events.readIds(each.table()));
+        List<Long> ids;
+        try {
+            ids = persist(() -> Events.readIds(each.table()));
+        } catch (RequestException refusal) {
+            throw new AssertionError("a pinned read was refused", refusal);
+        }
         assertThat(ids.stream().sorted())
                 .isEqualTo(LongStream.range(0, Math.max(before, ids.size()))
                         .boxed()
@@ -123,11 +128,19 @@ class CompactionIT {
         return totals;
     }
 
+    /** Nothing pins these snapshots, so a last compaction may expire one meanwhile. The caller then counts again. */
     private static long retainedFiles(Table table) {
-        return table.snapshots()
-                .flatMap(snapshot -> table.files(snapshot.snapshotId(), Expressions.alwaysTrue()).paths().stream())
-                .distinct()
-                .count();
+        try {
+            return table.snapshots()
+                    .flatMap(snapshot -> table.files(snapshot.snapshotId(), Expressions.alwaysTrue()).paths().stream())
+                    .distinct()
+                    .count();
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.EXPIRED) {
+                throw refusal;
+            }
+            throw new AssertionError("a snapshot expired while the retained files were counted", refusal);
+        }
     }
 
     private void awaitCommits(List<Written> tables) {
