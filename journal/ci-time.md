@@ -51,6 +51,14 @@ ended after the faults, the run had stopped too soon and then failed for it. Wha
 That does not make it pass on a starved machine. On four cores at a load of 150, the first statement took 204 s, and five had not ended after
 six minutes. The others took 6 to 330 s, and mostly 0.3 s once the writers had stopped. No answer was wrong. Going on with the faults also restarts such statements.
 
+## A race in the compaction test
+
+`CompactionIT` failed once with "snapshot 1077 has expired", about 4 s after its last fault had healed. Its last step lists the retained snapshots and then their files, with no pin,
+in tables that keep two snapshots and are compacted after 2 quiet seconds. So we take that answer to have been right, though the exception had no stack to prove where it came from.
+That step now counts again. A pinned read must still never be refused, and now says so in its own words.
+
+The whole of CI took 26 minutes on 32 cores, against an aim of 20.
+
 ## Not explained
 
 `RebuildIT`'s case of two empty stores once saw `check` exit with 1 and name no missing file, before the test showed what `check` had

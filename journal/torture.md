@@ -184,7 +184,10 @@ wait could have been months. A node now checks all its rows after each start, an
 We did not make the check a condition of health, since at full size it takes over a minute and a restart should take 15 s. So a window remains in which
 damage is not yet known. The check reads each group whole and then rests, for an average of 100 MiB a second; we have not measured what that does to commits.
 
-The same run also reported a name that "should have shown" no table. We read that as an effect of the abort: of two racing creates one had won and
+With the check, seeds 5, 6 and 41 kept every promise. That run of seed 6 struck 13 faults, and `ComingBackTest` is what shows the fix. So did 200 s on three separate machines
+through nine real power cuts, six of them in two rounds that struck all three at once.
+
+The failed run also reported a name that "should have shown" no table. We read that as an effect of the abort: of two racing creates one had won and
 the other still waited for shard 2, and the winner is recorded only when both have ended.
 
 ## Seed 41

@@ -79,3 +79,61 @@ batch more. Nothing here shows whether the old code, made to keep up, would have
 What grew, in cores a server: applying from 0.78 to 1.09, and RocksDB's compactions from 0.23 to 0.48. Both are the price of putting each short-lived
 file into the sorted rows and taking it out again. With maintenance's reads, that is 1.9 of a node's 4.9 cores, which makes keeping appends out of
 those rows the next design to try. Maintenance also does not yet yield to commits when the machine is full.
+
+## The second round of changes
+
+Each has its own page, with what it gained by itself in a loop: [the tail of appends](append-tail.md), [finding due work](due-work.md),
+[RocksDB's rule for deletes](growing-rows.md#it-was-mostly-our-own-rule), [sending in rounds](frames.md), [an upload's messages](upload-messages.md),
+[the store's redo log](store-log.md), [fair shares](fair-shares.md) and [one commit path](commit-threads.md#a-shortcut-not-a-second-implementation).
+They were built at the same time, and on whole clusters only the redo log was timed by itself.
+
+**On one 32-core machine,** with the command above, alternating, three runs each:
+
+| | CPU a write, µs | commit p50 | commit p99 | whole write p50 | whole write p99 | packets | flushes |
+|---|---|---|---|---|---|---|---|
+| `d4018a7` | 3,550, 3,618, 3,648 | 2.1, 2.5, 2.2 | 6.8, 60, 7.2 | 7.3, 8.6, 7.5 | 20, 174, 23 | 15 to 16 | 1.3 to 1.5 |
+| `f2bf85a` | 2,161, 2,251, 2,320 | 2.4, 2.5, 2.7 | 6.4, 6.4, 7.6 | 8.6, 8.6, 9.2 | 16, 17, 21 | 8.0 | 1.2 to 1.3 |
+
+CPU fell by 38%, and packets by half. The old code's second run waited 149 s for the host's cores, against under 20 for the others. The commit's p99 did not move,
+and the median write is a millisecond slower, which is the price of waiting to share packets and syncs. The whole write's p99.9 was worse in two runs: 84 and 110 ms,
+against 34 and 56 in the old code's quiet ones. We suspect the store's checkpoints. Part of the gain is owed to the benchmark's 30 s of retention, at which a busy table is now tidied a tenth as often.
+
+**On nine machines,** one run each. The second and third rows share their machines; the others each had their own.
+
+| | commit p50 / p99 | whole write p50 / p99 | CPU, ms | packets | flushes | round trip p99 | most cores stolen |
+|---|---|---|---|---|---|---|---|
+| `d4018a7`, from above | 19 / 84 | 64 / 188 | 4.41 | 11.3 | 1.07 | | |
+| `5465721`: all but the gathering of uploads; 50 s | 8.3 / 28 | 22 / 82 | 3.44 | 9.0 | 1.09 | 8.4 | 0.9 |
+| `e68ec02` with 18 shards in place of 72; 50 s | 8.9 / 37 | 24 / 96 | 3.31 | 8.7 | 1.02 | 9.1 | 0.9 |
+| `f2bf85a`; 90 s | 13 / 197 | 42 / 374 | 3.51 | 6.7 | 0.83 | 45 | 2.6 |
+| `46b36c2`; 120 s | 9.2 / 94 | 30 / 169 | 3.26 | 7.0 | 1.03 | 23 | 2.9 |
+
+The commit's p99 was about four times the bare round trip's in all four, so these hosts cannot show a p99 of 10 ms, nor whether the last changes helped it. We replaced three
+starved machines once, and their successors were starved too. They do show that one slow server of nine sets the tail: nothing moves leadership or uploads away from it.
+Few large groups gained about 4% of CPU, which is within the noise.
+
+The profile of one server at `f2bf85a`:
+
+| threads | share | ms a write |
+|---|---|---|
+| the store's disk: writer, checkpoints, index, packs and feeds | 21% | 0.74 |
+| the two HTTP ports | 21% | 0.73 |
+| applying, as leader and as follower | 16% | 0.55 |
+| transport, Raft and the shared log | 18% | 0.64 |
+| the garbage collector | 9% | 0.32 |
+| maintenance's reads, merges and other virtual threads | 9% | 0.30 |
+
+**We are 16 times from the limit of 0.2 ms, and the profile is flat.** The catalog's share fell by more than half, as the loop had promised. The store's did not fall, and the collector's
+grew. Code that takes 10 µs in a loop takes several times that here, where each of a dozen threads wakes for one or two requests with cold caches; in the first of these runs about a fifth of the samples were in system calls.
+We guessed that ZGC or small pages were part of that. They are not: one node at 3,000 writes a second cost 1,136 µs a write under ZGC, 1,155 under Shenandoah, 1,148 under G1, and 1,233
+under ZGC with huge pages for its heap, in one run each.
+
+What we would try next, in order:
+
+- **Fewer threads on a write's path,** so that each wake-up finds more work: both ports and the transport on the same few loops, and the store's votes in the shared log's sync.
+- **A store that keeps short-lived objects out of its index,** as the tail does for the catalog, with no heap object for each edit.
+- **For mixed traffic, rendering.** Copying a busy table's existing entries into new manifests was 9% of that profile, and the collector 14%.
+- **Moving leadership off a slow machine.**
+
+A cluster that was founded again with the same secret, while a generator of the old one still ran, once told a new tenant that its credential was revoked. We think that the old tokens
+named the same tenant ids, and have not checked.
