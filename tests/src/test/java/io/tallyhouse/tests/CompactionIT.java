@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
@@ -128,15 +129,20 @@ class CompactionIT {
         return totals;
     }
 
-    /** Nothing pins these snapshots, so a last compaction may expire one meanwhile. The caller then counts again. */
     private static long retainedFiles(Table table) {
+        return table.snapshots()
+                .flatMap(snapshot -> pathsOf(table, snapshot.snapshotId()))
+                .distinct()
+                .count();
+    }
+
+    /** Nothing pins it, so a last compaction may expire it meanwhile. Only then does the caller count again. */
+    private static Stream<String> pathsOf(Table table, long snapshotId) {
         try {
-            return table.snapshots()
-                    .flatMap(snapshot -> table.files(snapshot.snapshotId(), Expressions.alwaysTrue()).paths().stream())
-                    .distinct()
-                    .count();
+            return table.files(snapshotId, Expressions.alwaysTrue()).paths().stream();
         } catch (RequestException refusal) {
-            if (refusal.failure() != Failure.EXPIRED) {
+            if (refusal.failure() != Failure.EXPIRED
+                    || table.snapshots().anyMatch(retained -> retained.snapshotId() == snapshotId)) {
                 throw refusal;
             }
             throw new AssertionError("a snapshot expired while the retained files were counted", refusal);
