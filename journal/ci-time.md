@@ -55,7 +55,7 @@ six minutes. The others took 6 to 330 s, and mostly 0.3 s once the writers had s
 
 `CompactionIT` failed once with "snapshot 1077 has expired", about 4 s after its last fault had healed. Its last step lists the retained snapshots and then their files, with no pin,
 in tables that keep two snapshots and are compacted after 2 quiet seconds. So we take that answer to have been right, though the exception had no stack to prove where it came from.
-That step now counts again. A pinned read must still never be refused, and now says so in its own words.
+That step now counts again, if the snapshot is indeed no longer listed. A pinned read must still never be refused, and now says so in its own words.
 
 The whole of CI took 26 minutes on 32 cores, against an aim of 20.
 
