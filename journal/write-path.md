@@ -98,6 +98,22 @@ CPU fell by 38%, and packets by half. The old code's second run waited 149 s for
 and the median write is a millisecond slower, which is the price of waiting to share packets and syncs. The whole write's p99.9 was worse in two runs: 84 and 110 ms,
 against 34 and 56 in the old code's quiet ones. We suspect the store's checkpoints. Part of the gain is owed to the benchmark's 30 s of retention, at which a busy table is now tidied a tenth as often.
 
+**What it cost elsewhere,** also alternating, three runs each, with the commands in [the manual](../docs/performance.md#the-commit-alone):
+
+| | `d4018a7` | `f2bf85a` |
+|---|---|---|
+| the commit alone at 10,000/s: CPU, µs | 864, 852, 852 | 696, 721, 654 |
+| its p99 | 6.4, 4.5, 4.4 | 5.2, 5.2, 4.8 |
+| one table at 10,000/s: p50 | 8.5, 8.5, 6.6 | 9.2, 13.2, 12.3 |
+| its commits refused | none | **0, 2,755, 897** |
+| its objects collected a write | 0.26, 0.24, 0.28 | 0.10, 0.08, 0.08 |
+| a load's p99 | 66, 64, 54 | 18, 22, 19 |
+| the load and its list: p99 | 86, 93, 86 | 89, 108, 105 |
+| the slowest of those | 162, 172, 169 | 333, 397, 301 |
+
+**One hot table got worse,** and is not mended: its shard now refuses commits as overloaded, and its collection falls further behind. We have no profile of it. The suspects are the longer
+commands of collection and compaction, and the shard's new queue. **A load is quicker only because its wait moved** to the reading of its list; together they are no quicker on this table.
+
 **On nine machines,** one run each. The second and third rows share their machines; the others each had their own.
 
 | | commit p50 / p99 | whole write p50 / p99 | CPU, ms | packets | flushes | round trip p99 | most cores stolen |
