@@ -48,7 +48,7 @@ final class ShardClient {
                 .setKeyLifetimeMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
                 .setOrphanGraceMs(settings.get(TableSettings.ORPHAN_GRACE).toMillis())
                 .setHoldMs(settings.get(TableSettings.HOLD).toMillis())
-                .setRules(1)
+                .setRules(2)
                 .build();
     }
 
