@@ -32,6 +32,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.arrow</groupId>
       <artifactId>flight-sql-jdbc-driver</artifactId>
       <version>18.3.0</version>
