@@ -104,4 +104,4 @@ probably because each row is built twice, once as stored and once as a generic r
 ## Not done
 
 A key inside a struct that a file lacks altogether is null to the Java readers. If the file's partition has a value for that key, SQL
-uses it. No writer that we know makes such a file.
+uses it. No writer that we know makes such a file. It has since been [fixed](bug-delete-key-in-an-absent-struct.md).

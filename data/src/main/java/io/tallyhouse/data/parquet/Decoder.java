@@ -150,7 +150,7 @@ final class Decoder {
     private ParquetValueReader<?> map(GroupType group, Types.MapType map, String[] path) {
         GroupType entry = group.getType(0).asGroupType();
         String[] repeated = ObjectArrays.concat(path, entry.getName());
-        return new ParquetValueReaders.MapReader<>(
+        return new ValueReaders.Maps(
                 file.getMaxDefinitionLevel(repeated) - 1,
                 file.getMaxRepetitionLevel(repeated) - 1,
                 value(entry.getType(0), map.fields().getFirst(), repeated),

@@ -1,7 +1,9 @@
 package io.tallyhouse.data.parquet;
 
+import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.parquet.ParquetValueReader;
 import org.apache.iceberg.parquet.ParquetValueReaders;
@@ -41,6 +43,40 @@ final class ValueReaders {
         @Override
         protected StructLike buildStruct(@Nullable Object[] struct) {
             return new Struct(Arrays.asList(struct));
+        }
+    }
+
+    static final class Maps
+            extends ParquetValueReaders.RepeatedKeyValueReader<
+                    MapEntries, MapEntries, @Nullable Object, @Nullable Object> {
+        private static final Map.Entry<@Nullable Object, @Nullable Object> NOTHING_TO_REUSE =
+                new AbstractMap.SimpleImmutableEntry<>(null, null);
+
+        @SuppressWarnings("unchecked") // The readers are only ever given null to reuse.
+        Maps(int definitionLevel, int repetitionLevel, ParquetValueReader<?> keys, ParquetValueReader<?> values) {
+            super(definitionLevel, repetitionLevel, (ParquetValueReader<@Nullable Object>) keys, (ParquetValueReader<
+                            @Nullable Object>)
+                    values);
+        }
+
+        @Override
+        protected MapEntries newMapData(MapEntries reuse) {
+            return new MapEntries();
+        }
+
+        @Override
+        protected Map.Entry<@Nullable Object, @Nullable Object> getPair(MapEntries map) {
+            return NOTHING_TO_REUSE;
+        }
+
+        @Override
+        protected void addPair(MapEntries map, @Nullable Object key, @Nullable Object value) {
+            map.add(key, value);
+        }
+
+        @Override
+        protected MapEntries buildMap(MapEntries map) {
+            return map;
         }
     }
 

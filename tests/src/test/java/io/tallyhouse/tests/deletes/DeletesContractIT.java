@@ -216,6 +216,27 @@ class DeletesContractIT {
     }
 
     @Test
+    void aPartitionGivesAKeyOnlyInsideAStructThatTheRowHas() throws IOException {
+        Types.NestedField other = optional(4, "other", Types.IntegerType.get());
+        Schema schema =
+                new Schema(ID, optional(2, "s", Types.StructType.of(optional(3, "k", Types.IntegerType.get()), other)));
+        EditedTable edited = new EditedTable(
+                CLUSTER,
+                schema,
+                PartitionSpec.builderFor(schema).identity("s.k").build());
+        edited.appendOnly(new Schema(ID), FileFormat.PARQUET, row(7), row(1L));
+        DataFile seven = edited.appendOnly(
+                new Schema(ID, optional(2, "s", Types.StructType.of(other))),
+                FileFormat.PARQUET,
+                row(7),
+                row(2L, null),
+                row(3L, row(1)));
+        edited.commit(edited.keys(seven, List.of("s.k"), row(row(7))));
+
+        edited.assertKeeps(1, 2);
+    }
+
+    @Test
     void theJavaClientDeletesFromAvroFilesAlike() throws IOException {
         EditedTable edited = new EditedTable(CLUSTER, REGIONS, BY_REGION);
         DataFile eu = edited.appendOnly(new Schema(ID), FileFormat.AVRO, row("EU"), row(1L), row(2L), row(3L));

@@ -11,7 +11,6 @@ import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.model.catalog.Upkeep.CompactionEnd;
 import io.tallyhouse.model.catalog.Upkeep.CompactionStart;
@@ -123,7 +122,9 @@ public final class Compactor {
                         OptionalLong.empty()));
         boolean hasDeletes =
                 head.getState() == TableState.LIVE && head.getTotals().getDeleteFiles() > 0;
-        Outcome erased = hasDeletes && erasure.isLookDue(table) ? erase(table) : Outcome.SETTLED;
+        Outcome erased = hasDeletes && erasure.isLookDue(table)
+                ? Job.atHead(context, table, this::erase).orElse(Outcome.OVERTAKEN)
+                : Outcome.SETTLED;
         Optional<Duration> again = switch (Comparators.max(progress.outcome(), erased)) {
             case SETTLED -> Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
             case UNSETTLED -> Optional.of(quietAfter);
@@ -135,13 +136,10 @@ public final class Compactor {
 
     private Progress compactChanges(TableId table, Head head, PinnedHead pin) {
         try (pin) {
-            TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
-            // See Job.layoutMatchesSnapshot.
-            if (layout.definition().getVersion() != head.getDefinitionVersion()) {
-                return new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN, OptionalLong.of(pin.handOver()));
-            }
-            TouchedPartitions touched = TouchedPartitions.read(catalog.tables(), table, head);
-            return compactPartitions(new Job(context, table, layout, pin, true), touched);
+            Progress progress = Job.of(context, table, pin, head.getDefinitionVersion(), true)
+                    .map(job -> compactPartitions(job, TouchedPartitions.read(job, head)))
+                    .orElseGet(() -> new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN, OptionalLong.empty()));
+            return new Progress(progress.throughSnapshot(), progress.outcome(), OptionalLong.of(pin.handOver()));
         }
     }
 
@@ -159,30 +157,23 @@ public final class Compactor {
                 through = Math.min(through, partition.getValue() - 1);
             }
         }
-        return new Progress(through, overall, OptionalLong.of(job.handOverPin()));
+        return new Progress(through, overall, OptionalLong.empty());
     }
 
-    private Outcome erase(TableId table) {
-        TableLayout layout = catalog.tables()
-                .layout(table, catalog.tables().head(TableRef.byId(table)).getDefinitionVersion());
-        if (isDisabled(layout)) {
+    private Outcome erase(Job job) {
+        if (isDisabled(job.layout())) {
             return Outcome.SETTLED;
         }
-        try (Job job = new Job(context, table, layout)) {
-            if (!job.layoutMatchesSnapshot()) {
-                return Outcome.OVERTAKEN;
-            }
-            PartitionCompaction compaction = new PartitionCompaction(
-                    job, lister, tiers, quietAfter, context.clock().instant().plus(TURN));
-            Outcome overall = Outcome.SETTLED;
-            for (PartitionId partition : Erasure.partitionsWithDeletes(job)) {
-                overall = Comparators.max(overall, runOrGiveUp(table, () -> compaction.erase(partition, erasure)));
-            }
-            if (overall.compareTo(Outcome.UNSETTLED) <= 0) {
-                erasure.looked(table);
-            }
-            return overall;
+        PartitionCompaction compaction = new PartitionCompaction(
+                job, lister, tiers, quietAfter, context.clock().instant().plus(TURN));
+        Outcome overall = Outcome.SETTLED;
+        for (PartitionId partition : Erasure.partitionsWithDeletes(job)) {
+            overall = Comparators.max(overall, runOrGiveUp(job.table(), () -> compaction.erase(partition, erasure)));
         }
+        if (overall.compareTo(Outcome.UNSETTLED) <= 0) {
+            erasure.looked(job.table());
+        }
+        return overall;
     }
 
     private static boolean isDisabled(TableLayout layout) {

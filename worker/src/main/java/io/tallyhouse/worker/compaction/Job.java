@@ -23,12 +23,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One pinned snapshot of a table, and the means to read and write its files. */
-final class Job implements AutoCloseable {
+final class Job {
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
     /** What outlives a job. */
@@ -50,18 +53,38 @@ final class Job implements AutoCloseable {
     private boolean mayWrite;
     private boolean writing;
 
-    Job(Context context, TableId table, TableLayout layout) {
-        this(context, table, layout, new PinnedHead(context.catalog().pins(), context.clock(), table), false);
-    }
-
-    /** @param mayWrite writes are already allowed for the pin's lease */
-    Job(Context context, TableId table, TableLayout layout, PinnedHead pin, boolean mayWrite) {
+    private Job(Context context, TableId table, TableLayout layout, PinnedHead pin, boolean mayWrite) {
         this.context = context;
         this.table = table;
         this.layout = layout;
         this.pin = pin;
         this.mayWrite = mayWrite;
         this.files = new RowFiles(context.store(), table, layout, context.readers(), this::keepAlive);
+    }
+
+    /**
+     * Empty if the definition has changed, since a job must have the layout of the moment of its pin. An older one would
+     * miss a new column or spec, and a newer one might lack a column that an equality delete matches on.
+     *
+     * @param definitionVersion the table's when the pin was taken
+     * @param mayWrite writes are already allowed for the pin's lease
+     */
+    static Optional<Job> of(Context context, TableId table, PinnedHead pin, long definitionVersion, boolean mayWrite) {
+        return Optional.of(context.catalog().tables().layout(table, definitionVersion))
+                .filter(layout -> layout.definition().getVersion() == definitionVersion)
+                .map(layout -> new Job(context, table, layout, pin, mayWrite));
+    }
+
+    /** Runs a job on the table's present head, unless the definition changes just as it begins. */
+    static <T> Optional<T> atHead(Context context, TableId table, Function<Job, T> work) {
+        LongSupplier version =
+                () -> context.catalog().tables().head(TableRef.byId(table)).getDefinitionVersion();
+        long before = version.getAsLong();
+        try (PinnedHead pin = new PinnedHead(context.catalog().pins(), context.clock(), table)) {
+            return version.getAsLong() == before
+                    ? of(context, table, pin, before, false).map(work)
+                    : Optional.empty();
+        }
     }
 
     Context context() {
@@ -88,23 +111,9 @@ final class Job implements AutoCloseable {
         return pin.snapshot().getId();
     }
 
-    /**
-     * Whether the layout is the pinned snapshot's own. An older one would lose a new column's values, and a newer one
-     * might lack a column that an equality delete since the snapshot matches on.
-     */
-    boolean layoutMatchesSnapshot() {
-        return catalog().tables().head(TableRef.byId(table)).getDefinitionVersion()
-                == layout.definition().getVersion();
-    }
-
     /** Whether a running write may yet rewrite the file. The catalog would refuse to replace it. */
     boolean isReserved(FileEntry file) {
         return file.getAddedSnapshot() <= pin.reservedThrough();
-    }
-
-    /** Another job on the same table, at its present head. */
-    Job atHead() {
-        return new Job(context, table, layout);
     }
 
     void keepAlive() {
@@ -187,15 +196,6 @@ final class Job implements AutoCloseable {
                 .filter(file -> !isUnreadable(file) && !isReserved(file))
                 .filter(file -> unreadable.stream().noneMatch(delete -> DeleteScope.applies(delete, file)))
                 .toList();
-    }
-
-    long handOverPin() {
-        return pin.handOver();
-    }
-
-    @Override
-    public void close() {
-        pin.close();
     }
 
     private void allowWrites() {

@@ -6,6 +6,7 @@ import io.tallyhouse.model.catalog.ChangeScan.Direction;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.worker.Pages;
+import io.tallyhouse.worker.PinnedHead;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,21 +37,23 @@ final class MergeCommit {
     }
 
     boolean land() {
-        boolean landed = commit(job, List.of());
+        boolean landed = commit(job.snapshotId(), List.of());
         for (int round = 0; !landed && round < CATCH_UPS; round++) {
             job.keepAlive();
-            try (Job now = job.atHead()) {
-                List<FileEntry> lateDeletes = lateDeletes(now.snapshotId());
-                if (!inputsUnchanged(now.snapshotId()) || !carryOver(lateDeletes)) {
+            try (PinnedHead now =
+                    new PinnedHead(job.catalog().pins(), job.context().clock(), job.table())) {
+                long head = now.snapshot().getId();
+                List<FileEntry> lateDeletes = lateDeletes(head);
+                if (!inputsUnchanged(head) || !carryOver(lateDeletes)) {
                     break;
                 }
-                landed = commit(now, lateDeletes);
+                landed = commit(head, lateDeletes);
             }
         }
         return landed;
     }
 
-    private boolean commit(Job asOf, List<FileEntry> lateDeletes) {
+    private boolean commit(long readSnapshot, List<FileEntry> lateDeletes) {
         List<FileEntry> remove = new ArrayList<>(merge.inputs());
         for (FileEntry delete : Iterables.concat(merge.deletes(), lateDeletes)) {
             if (!delete.getReferencedPath().isEmpty()) {
@@ -63,7 +66,7 @@ final class MergeCommit {
                 : List.of(NewFile.positionDeletes(job, merge.output().orElseThrow(), moved));
         List<FileEntry> add =
                 Streams.concat(merge.output().stream(), deletes.stream()).toList();
-        return new Replacement(remove, add).commit(asOf);
+        return new Replacement(remove, add).commit(job, readSnapshot);
     }
 
     /** Whether the inputs, and the deletes that were applied to them, have all been live up to that snapshot. */

@@ -58,10 +58,10 @@ final class PartitionCompaction {
         if (files.deletes().isEmpty()) {
             return outcome;
         }
-        try (Job after = job.atHead()) {
-            Outcome tidied = tidyDeletes(after, lister.list(after, id), quiet);
-            return Comparators.max(outcome, tidied);
-        }
+        Outcome tidied = Job.atHead(
+                        job.context(), job.table(), after -> tidyDeletes(after, lister.list(after, id), quiet))
+                .orElse(Outcome.OVERTAKEN);
+        return Comparators.max(outcome, tidied);
     }
 
     /** Rewrites the files that have held deleted rows for too long. */
@@ -74,13 +74,8 @@ final class PartitionCompaction {
                 .filter(file -> MergePlan.fitsOneMerge(file, tiers))
                 .toList();
         List<FileEntry> overdue = erasure.overdue(job, candidates, files.deletes());
-        if (!overdue.isEmpty()) {
-            return merge(files, tiers.pack(overdue, 1));
-        }
-        // Deletes for every partition hold keys too, and nothing may have touched their own since they went stale.
-        boolean forEveryPartition =
-                id.getPartition().isEmpty() && job.layout().specs().size() > 1;
-        return forEveryPartition ? tidyDeletes(job, files, true) : Outcome.SETTLED;
+        // Deletes hold keys too, and nothing may have touched their partition since they went stale.
+        return overdue.isEmpty() ? tidyDeletes(job, files, true) : merge(files, tiers.pack(overdue, 1));
     }
 
     private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges) {
@@ -126,7 +121,7 @@ final class PartitionCompaction {
         if (replacement.remove().isEmpty()) {
             return Outcome.SETTLED;
         }
-        return replacement.commit(job) ? Outcome.UNSETTLED : Outcome.OVERTAKEN;
+        return replacement.commit(job, job.snapshotId()) ? Outcome.UNSETTLED : Outcome.OVERTAKEN;
     }
 
     private boolean isQuiet(PartitionFiles files) {

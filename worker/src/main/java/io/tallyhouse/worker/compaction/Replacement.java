@@ -17,12 +17,12 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
     private static final int SENDS = 3;
 
     /**
-     * Lands over what has been committed since the job's snapshot. Returns false only if it certainly did not, and never
+     * Lands over what has been committed since that snapshot. Returns false only if it certainly did not, and never
      * will. New files that do not land are left to the sweep: a tenant may have committed them, and only it is fenced.
      */
-    boolean commit(Job job) {
+    boolean commit(Job job, long readSnapshot) {
         Commit commit = Commit.newBuilder()
-                .setReadSnapshotId(job.snapshotId())
+                .setReadSnapshotId(readSnapshot)
                 .addKeys(RequestKey.newBuilder().setKey("compaction-" + UUID.randomUUID()))
                 .addAllKnownUploads(job.uploadsAmong(add))
                 .addSnapshots(SnapshotDraft.newBuilder()

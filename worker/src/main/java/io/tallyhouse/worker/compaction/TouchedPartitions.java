@@ -6,6 +6,7 @@ import io.tallyhouse.model.catalog.ChangeScan.Direction;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.worker.Pages;
 import java.util.LinkedHashMap;
@@ -20,7 +21,9 @@ import java.util.Map;
 record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot) {
     private static final int MAX_CHANGES = 20_000;
 
-    static TouchedPartitions read(Tables tables, TableId table, Head head) {
+    static TouchedPartitions read(Job job, Head head) {
+        Tables tables = job.catalog().tables();
+        TableId table = job.table();
         Map<PartitionId, Long> lastChange = new LinkedHashMap<>();
         long after = head.getCompactedThrough();
         long through = head.getSnapshotId();
@@ -38,6 +41,12 @@ record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot
         if (head.getTotals().getDeleteFiles() > 0) {
             for (FileEntry removed : Pages.changes(tables, table, Direction.REMOVED, after, through)) {
                 lastChange.merge(DeleteScope.partitionOf(removed), removed.getRemovedSnapshot(), Math::max);
+            }
+            // Removals are forgotten with the snapshot before them, and then any partition may have had one.
+            if (tables.head(TableRef.byId(table)).getFloor() > after) {
+                for (PartitionId partition : Erasure.partitionsWithDeletes(job)) {
+                    lastChange.putIfAbsent(partition, through);
+                }
             }
         }
         return new TouchedPartitions(lastChange, through);

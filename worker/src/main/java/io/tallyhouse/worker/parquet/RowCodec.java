@@ -3,6 +3,7 @@ package io.tallyhouse.worker.parquet;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.parquet.MapEntries;
 import io.tallyhouse.data.parquet.Struct;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -10,7 +11,6 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -93,9 +93,9 @@ final class RowCodec {
             case STRUCT -> new Struct(readList(in));
             case LIST -> readList(in);
             case MAP -> {
-                Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+                MapEntries map = new MapEntries();
                 for (int left = in.readInt32(); left > 0; left--) {
-                    map.put(read(in), read(in));
+                    map.add(read(in), read(in));
                 }
                 yield map;
             }

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDateTime;
@@ -259,6 +260,39 @@ class ForeignFilesTest {
         assertThat(table.livePaths()).hasSize(1);
         assertThat(table.dataFiles()).allMatch(file -> file.getPartition().equals(first.getPartition()));
         assertThat(table.rows()).hasSize(7).contains(table.row(1L, "us"), table.row(6L, "eu"));
+    }
+
+    @Test
+    void keepsEveryEntryOfAMapWhoseKeyRepeats() throws Exception {
+        table.evolve(
+                SCHEMA.findField(1),
+                optional(6, "m", Types.MapType.ofOptional(7, 8, Types.StringType.get(), Types.LongType.get())));
+        // DuckDB makes no such map, so two keys of an uncompressed file are made equal afterwards.
+        byte[] distinct = duckDb(
+                "SELECT 1 AS id, MAP {'key-a': 1, 'key-b': 3, 'key-c': 2} AS m",
+                "FIELD_IDS {id: 1, m: {__duckdb_field_id: 6, key: 7, value: 8}}, COMPRESSION uncompressed");
+        byte[] repeating =
+                new String(distinct, ISO_8859_1).replace("key-c", "key-a").getBytes(ISO_8859_1);
+        for (int copy = 0; copy < 4; copy++) {
+            table.append(table.writer.bytes(repeating, 1));
+        }
+        settle();
+
+        assertThat(table.dataFiles()).hasSize(1);
+        StoredObject merged = warehouse
+                .store
+                .stat(TablePaths.key(table.id, table.livePaths().getFirst()))
+                .orElseThrow();
+        Path file = Files.write(
+                directory.resolve("merged.parquet"),
+                warehouse.store.read(merged, 0, merged.size()).readAllBytes());
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement();
+                ResultSet maps =
+                        statement.executeQuery("SELECT string_agg(DISTINCT m::VARCHAR) FROM '%s'".formatted(file))) {
+            assertThat(maps.next()).isTrue();
+            assertThat(maps.getString(1)).isEqualTo("{key-a=1, key-b=3, key-a=2}");
+        }
     }
 
     private void settle() {

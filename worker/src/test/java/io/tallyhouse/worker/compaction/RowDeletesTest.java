@@ -247,6 +247,55 @@ class RowDeletesTest {
                 .containsExactly(3L);
     }
 
+    @Test
+    void keepsUpsertedRowsWhenTheTableIsFirstPartitionedDuringAMerge() {
+        appendFiles(20, 1);
+        deleteIds(5);
+        worker.calls.once("after commit", () -> {
+            table.partitionBy("region");
+            for (long id = 100; id < 120; id++) {
+                FileEntry key = table.writer.equalityDeletes(ID, List.of(TestTable.record(ID.asStruct(), id)));
+                table.commit(
+                        Operation.OVERWRITE, List.of(key, table.writer.data(List.of(table.row(id, "eu")))), List.of());
+                expected.add(id);
+            }
+        });
+        worker.compactor.compact(table.id);
+
+        assertThat(table.ids()).isEqualTo(expected).hasSize(39);
+    }
+
+    @Test
+    void keepsADeleteForAllPartitionsThatArrivesDuringAMergeWithTheFirstPartition() {
+        appendFiles(20, 1);
+        deleteIds(LongStream.range(0, 20).toArray());
+        worker.calls.once("after commit", () -> {
+            table.partitionBy("region");
+            append(100, 101);
+            deleteIds(100);
+        });
+        worker.compactor.compact(table.id);
+
+        assertThat(table.ids()).containsExactly(101L);
+    }
+
+    @Test
+    void removesADeleteFileAfterTheRemovalOfItsLastDataFileHasExpired() {
+        table.alter(definition -> definition.putAllProperties(Warehouse.KEEP_HEAD_ONLY));
+        table.partitionBy("region");
+        FileEntry full = appendFull();
+        table.delete(StockWriter.inPartitionOf(
+                full, table.writer.equalityDeletes(ID, List.of(TestTable.record(ID.asStruct(), 2L)))));
+        settle();
+        table.remove(full);
+        warehouse.collect();
+        warehouse.advance(QUIET);
+        warehouse.collect();
+        worker.compactor.compact(table.id);
+
+        assertThat(table.livePaths()).isEmpty();
+    }
+
     private void maintainForDays(int days) {
         for (int step = 0; step < days * 4; step++) {
             warehouse.advance(Duration.ofHours(6));

@@ -38,6 +38,17 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         return find(root, this::column, id, type).orElseGet(() -> missing(id, type));
     }
 
+    /**
+     * A field that deletes match on. As in the rows, the partition gives it only inside a struct that is there.
+     *
+     * @param structId null for a field at the top
+     */
+    String key(int id, @Nullable Integer structId, Type type) {
+        return structId == null || has(id)
+                ? field(id, type)
+                : "CASE WHEN %s IS NOT NULL THEN %s END".formatted(field(structId, null), missing(id, type));
+    }
+
     boolean has(int id) {
         return find(root, Projection::columnName, id, null).isPresent();
     }

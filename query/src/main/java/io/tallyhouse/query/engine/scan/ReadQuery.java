@@ -112,7 +112,9 @@ public final class ReadQuery {
         }
         columns.forEach(column ->
                 rows.column("column" + column.fieldId(), from -> from.field(column.fieldId(), column.type())));
-        keyTypes.forEach((id, type) -> rows.column("key" + id, from -> comparable(from.field(id, type), type)));
+        Map<Integer, Integer> structIds = structIds(equalities);
+        keyTypes.forEach((id, type) ->
+                rows.column("key" + id, from -> comparable(from.key(id, structIds.get(id), type), type)));
         if (withPlaces || !positions.isEmpty()) {
             rows.perFile("file_id", "UUID", TableFile::id).column("place", _ -> "file_row_number");
         }
@@ -182,6 +184,18 @@ public final class ReadQuery {
             }
         });
         return types;
+    }
+
+    /** The struct around each nested field of the delete files, which the table may have dropped. */
+    private Map<Integer, Integer> structIds(Map<Equality, List<TableFile>> equalities) {
+        Map<Integer, Integer> structIds = new HashMap<>();
+        for (List<TableFile> files : equalities.values()) {
+            for (StoredColumn struct :
+                    Traverser.forTree(StoredColumn::children).depthFirstPreOrder(layout(files.getFirst()))) {
+                struct.children().forEach(field -> structIds.put(field.id(), struct.id()));
+            }
+        }
+        return structIds;
     }
 
     private Type droppedType(int id, TableFile delete) {

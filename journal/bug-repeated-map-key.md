@@ -1,0 +1,15 @@
+# A copy of a map lost an entry whose key repeats
+
+**Found by** an independent tester (a model), on the catalog.
+
+**How it showed.** SQL gave `{k=1, j=3, k=2}` before a merge and `{k=2, j=3}` after it. A posted file that had to be rewritten goes through the same code.
+
+**Cause.** Parquet stores a map as a list of pairs. Iceberg's reader put them in a Java map, and so did `RowCodec` at the other end
+of the reader process's pipe.
+
+**Fix.** Both now fill a `MapEntries`, which keeps each pair in order. Leaving such a file alone would have been less code, but its
+deleted rows would never have been erased. The Java client still gives its caller a Java map, in which the last value wins, as Parquet's specification says.
+
+**Cost.** None expected, since a list is cheaper than a hash table. Not measured.
+
+**Test.** `ForeignFilesTest.keepsEveryEntryOfAMapWhoseKeyRepeats` reads the merged file with DuckDB. It failed before the fix.
