@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.admission.Admission;
@@ -24,6 +25,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.StorageCredentials;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.transport.Tls;
 import java.net.InetAddress;
@@ -35,8 +37,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +51,12 @@ public final class TestGateway implements AutoCloseable {
     public static final ClusterSecret SECRET = new ClusterSecret("a cluster secret that is long enough");
     public static final int SHARDS = 3;
 
+    /** Stands between the gateway and the shards. */
+    public interface Network {
+        CompletableFuture<ByteString> carry(ByteString request, Supplier<CompletableFuture<ByteString>> delivery);
+    }
+
+    private volatile Network network = (_, delivery) -> delivery.get();
     private final MemoryGroups groups = new MemoryGroups();
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final AtomicLong advancedMs = new AtomicLong();
@@ -68,9 +79,9 @@ public final class TestGateway implements AutoCloseable {
                 .forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
         Admission admission = new Admission(settings, () -> System.nanoTime() + advancedMs.get() * 1_000_000, metrics);
         pulse = new Pulse(admission);
-        tables = new TableShards(admission.sharing(groups), () -> SHARDS, store, settings);
+        tables = new TableShards(admission.sharing(overNetwork()), () -> SHARDS, store, settings);
         Home home = Home.start(
-                groups,
+                overNetwork(),
                 tables.lifecycle(),
                 tables.catalog().shards(),
                 tenant -> admission.allowed(tenant, Limit.TABLES),
@@ -100,6 +111,34 @@ public final class TestGateway implements AutoCloseable {
                         .toList(),
                 settings,
                 metrics);
+    }
+
+    private Groups overNetwork() {
+        return new Groups() {
+            @Override
+            public CompletableFuture<ByteString> propose(int group, ByteString command) {
+                return network.carry(command, () -> groups.propose(group, command));
+            }
+
+            @Override
+            public CompletableFuture<ByteString> query(int group, ByteString query) {
+                return network.carry(query, () -> groups.query(group, query));
+            }
+
+            @Override
+            public Optional<String> leader(int group) {
+                return groups.leader(group);
+            }
+
+            @Override
+            public Set<Integer> ledHere() {
+                return groups.ledHere();
+            }
+        };
+    }
+
+    public void use(Network faulty) {
+        network = faulty;
     }
 
     public URI url() {

@@ -3,8 +3,12 @@ package io.tallyhouse.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.SnapshotView;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.HashMap;
@@ -109,6 +113,45 @@ class BlindAppendTest {
                         .deleteFile(old)
                         .addFile(lake.dataFile(table, 1))
                         .apply()));
+    }
+
+    @Test
+    void itIsRefusedAfterAReplacementThatTheDefinitionDoesNotRecord() {
+        lake.append(table, 0);
+        Runnable send = preparedAppend();
+        SnapshotDraft.Builder replacement = SnapshotDraft.newBuilder()
+                .setOperation(Operation.OVERWRITE)
+                .setView(SnapshotView.newBuilder().setReplacesTable(true));
+        lake.catalog
+                .commits()
+                .commit(
+                        table,
+                        Commit.newBuilder()
+                                .setBaseSnapshotId(1)
+                                .addSnapshots(replacement)
+                                .build());
+        lake.engine(table).updateSchema().addColumn("x", Types.LongType.get()).commit();
+
+        assertRefusedOnceOvertaken(send);
+    }
+
+    @Test
+    void anEnginesAppendIsAnEditUnlessAStreamMadeItOrTheTableCallsItBlind() {
+        assertThat(isEdit(lake.create(Map.of()), "app-id")).isTrue();
+        assertThat(isEdit(lake.create(Map.of()), "flink.job-id")).isFalse();
+        assertThat(isEdit(table, "app-id")).isFalse();
+    }
+
+    private boolean isEdit(TableRef appended, String summaryKey) {
+        lake.engine(appended)
+                .newAppend()
+                .appendFile(lake.dataFile(appended, 1))
+                .set(summaryKey, "7")
+                .commit();
+        return lake.catalog
+                .tables()
+                .editsAfter(appended, FileScan.getDefaultInstance())
+                .getOverlaps();
     }
 
     @Test

@@ -37,6 +37,11 @@ public enum Failure {
         return errorType;
     }
 
+    /** Whether this answer to a keyed request also promises that no other copy of it has been applied, or will be. */
+    public boolean settlesKey() {
+        return httpStatus == 400 || httpStatus == 409;
+    }
+
     public RequestException because(String message) {
         return new RequestException(this, message, null);
     }

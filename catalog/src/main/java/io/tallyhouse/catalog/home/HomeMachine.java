@@ -84,6 +84,7 @@ public final class HomeMachine implements StateMachine {
             case DROP_NAMESPACE ->
                 changeNamespace(command, "drop", command.getDropNamespace(), NamespaceRows::drop, position, rows);
             case RESERVE -> NameRows.reserve(command, position, rows);
+            case BIND -> NameRows.bind(command, position, rows);
             case SETTLE -> NameRows.settle(command, position, rows);
             case CLAIM_CHORES -> ChoreRows.claim(command.getKeyLifetimeMs(), position, rows);
             case ASK_FOR_REVIEW -> ReviewRows.ask(position, rows);

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.NameBinding;
 import io.tallyhouse.catalog.home.proto.NameChange;
 import io.tallyhouse.catalog.home.proto.NameLookup;
 import io.tallyhouse.catalog.home.proto.NameRow;
@@ -105,11 +106,35 @@ final class HomeNames implements Names {
     }
 
     @Override
-    public void publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key) {
+    public Optional<TableId> bind(Tenant tenant, TableName name, RequestKey key) {
+        return bind(tenant, key, NameBinding.newBuilder().setName(name));
+    }
+
+    @Override
+    public TableId bindOrRefuse(Tenant tenant, TableName name, RequestKey key, RequestException refusal) {
+        NameBinding.Builder binding = NameBinding.newBuilder()
+                .setName(name)
+                .setFailure(refusal.failure().name())
+                .setMessage(refusal.asRepeated().getMessage());
+        return bind(tenant, key, binding).orElseThrow(() -> refusal);
+    }
+
+    /** The key gets the fingerprint that publishing would give it, so each finds the other's answer. */
+    private Optional<TableId> bind(Tenant tenant, RequestKey key, NameBinding.Builder binding) {
+        HomeCommand.Builder command = reservation(tenant, Kind.TABLE, null, binding.getName(), Optional.of(key))
+                .setBind(binding);
+        HomeReply reply = settler.unblocked(
+                tenant.homeShard(),
+                () -> NameChanges.changingNothing(() -> shards.propose(tenant.homeShard(), command)));
+        return reply.hasTable() ? Optional.of(Settler.table(tenant.id(), reply.getTable())) : Optional.empty();
+    }
+
+    @Override
+    public TableId publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key) {
         if (staged.tenant() != tenant.id()) {
             throw Kind.TABLE.missing(name);
         }
-        changes.run(tenant, reservation(tenant, Kind.TABLE, null, name, key), _ -> {
+        return changes.run(tenant, reservation(tenant, Kind.TABLE, null, name, key), _ -> {
             // It may just have been named by an earlier request with this key, whose answer then stands.
             if (lifecycle.naming(staged).version() != 0
                     && !changes.rehearse(tenant, reservation(tenant, Kind.TABLE, null, name, key))

@@ -34,7 +34,7 @@ final class NameCache {
         TableId guess = tables.getIfPresent(key);
         if (guess != null) {
             try {
-                return call.apply(new TableRef(guess, name));
+                return call.apply(new TableRef(guess, name, true));
             } catch (RequestException refusal) {
                 forgetOrThrow(key, refusal);
             }
@@ -42,7 +42,7 @@ final class NameCache {
         TableId table = find.get().orElseThrow(() -> kind.missing(name));
         tables.put(key, table);
         try {
-            return call.apply(new TableRef(table, name));
+            return call.apply(new TableRef(table, name, true));
         } catch (RequestException refusal) {
             forgetOrThrow(key, refusal);
             // It lost the name during this request, so there was a moment when no table had it.

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.NameBinding;
 import io.tallyhouse.catalog.home.proto.NameChange;
 import io.tallyhouse.catalog.home.proto.NameLookup;
 import io.tallyhouse.catalog.home.proto.NameRow;
@@ -97,6 +98,27 @@ final class NameRows {
             }
             KeyRows.settle(command, position, rows);
             ChoreRows.finish(change.getId(), rows);
+        }
+        return HomeReply.getDefaultInstance();
+    }
+
+    /** Replies with the table that has the name, if any, or with the change that may yet move it. */
+    static HomeReply bind(HomeCommand command, LogPosition position, WritableRows rows) {
+        NameBinding binding = command.getBind();
+        AccountRows.requireLive(command.getTenant(), rows);
+        Optional<NameRow> holder = get(command.getTenant(), false, binding.getName(), rows);
+        if (holder.isPresent()) {
+            HomeReply reply = holder.get().hasPending()
+                    ? blockedBy(holder.get().getPending())
+                    : HomeReply.newBuilder().setTable(holder.get().getTable()).build();
+            return KeyRows.remember(command, reply, position, rows);
+        }
+        if (!binding.getFailure().isEmpty()) {
+            HomeReply refusal = HomeReply.newBuilder()
+                    .setFailure(binding.getFailure())
+                    .setMessage(binding.getMessage())
+                    .build();
+            KeyRows.remember(command, refusal, position, rows);
         }
         return HomeReply.getDefaultInstance();
     }

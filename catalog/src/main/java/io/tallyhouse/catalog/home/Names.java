@@ -53,8 +53,17 @@ public interface Names {
             Function<TableId, DefinitionChange> definition,
             Optional<RequestKey> key);
 
-    /** Gives a staged table its first name. */
-    void publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key);
+    /**
+     * Ties a request that names its table only by name to the table that has the name now, or to the one that an earlier
+     * call or {@link #publish} with this key tied it to. Empty, and nothing is kept, if there is neither.
+     */
+    Optional<TableId> bind(Tenant tenant, TableName name, RequestKey key);
+
+    /** As {@link #bind}, but if there is no table, it keeps this refusal under the key and throws it. */
+    TableId bindOrRefuse(Tenant tenant, TableName name, RequestKey key, RequestException refusal);
+
+    /** Gives a staged table its first name. Returns the table that got it, now or by the first call with this key. */
+    TableId publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key);
 
     void rename(Tenant tenant, Kind kind, TableName from, TableName to, Optional<RequestKey> key);
 

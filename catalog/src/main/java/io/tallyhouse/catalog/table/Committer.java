@@ -8,6 +8,8 @@ import io.tallyhouse.catalog.table.proto.FileChanges;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.table.state.Refusals;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
@@ -69,13 +71,32 @@ final class Committer implements Commits {
     @Override
     public Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys) {
         try {
-            return lookUp(table, keys);
+            return lookUp(TableRef.byId(table), keys);
         } catch (RequestException failed) {
             if (failed.failure() == Failure.NO_SUCH_TABLE) {
                 return Optional.empty();
             }
             throw failed;
         }
+    }
+
+    @Override
+    public CommitResult firstAnswerOrRefuse(TableRef table, List<RequestKey> keys, RequestException failure) {
+        if (keys.isEmpty() || failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
+            throw failure;
+        }
+        Optional<CommitResult> first;
+        try {
+            first = failure.failure().settlesKey() ? keepRefusal(table, keys, failure) : lookUp(table, keys);
+        } catch (RequestException failed) {
+            throw switch (failed.failure()) {
+                // Without the refusal on record, another copy may still land.
+                case UNKNOWN -> Failure.UNAVAILABLE.because("the request could not be settled", failed);
+                case NO_SUCH_TABLE -> table.byName() ? failed : failure;
+                default -> failed;
+            };
+        }
+        return first.orElseThrow(() -> failure);
     }
 
     @Override
@@ -120,26 +141,37 @@ final class Committer implements Commits {
                     return prepared.thenCompose(
                                     land -> shards.submit(command(target(table)).setLand(land), steps))
                             .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
-                                    ? steps.run(true, () -> firstAnswerOr(problem, table.id(), commit))
+                                    ? steps.run(true, () -> firstAnswerOr(problem, table, commit))
                                     : CompletableFuture.failedFuture(problem));
                 })
                 .thenApply(TableReply::getResult);
     }
 
     /** The files of a commit that landed may have been collected since, even with the table. */
-    private TableReply firstAnswerOr(Throwable problem, TableId table, Commit commit) {
+    private TableReply firstAnswerOr(Throwable problem, TableRef table, Commit commit) {
         RequestException refusal = Steps.refusal(problem);
         return TableReply.newBuilder()
                 .setResult(lookUp(table, commit.getKeysList()).orElseThrow(() -> refusal))
                 .build();
     }
 
-    private Optional<CommitResult> lookUp(TableId table, List<RequestKey> keys) {
+    private Optional<CommitResult> lookUp(TableRef table, List<RequestKey> keys) {
         if (keys.isEmpty()) {
             return Optional.empty();
         }
-        TableReply reply = shards.read(
-                query(target(table)).setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys)));
+        Target keeper = table.byName() ? target(table) : target(table.id());
+        return resultOf(shards.read(
+                query(keeper).setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys))));
+    }
+
+    private Optional<CommitResult> keepRefusal(TableRef table, List<RequestKey> keys, RequestException refusal) {
+        return resultOf(shards.execute(command(target(table))
+                .setRefuse(TableCommand.Refuse.newBuilder()
+                        .addAllKeys(keys)
+                        .setRefusal(Refusals.of(refusal.asRepeated())))));
+    }
+
+    private static Optional<CommitResult> resultOf(TableReply reply) {
         return reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty();
     }
 

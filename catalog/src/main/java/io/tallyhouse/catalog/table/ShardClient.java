@@ -56,7 +56,10 @@ final class ShardClient {
         Target byId = target(table.id());
         return table.name() == null
                 ? byId
-                : byId.toBuilder().setName(table.name()).build();
+                : byId.toBuilder()
+                        .setName(table.name())
+                        .setByName(table.byName())
+                        .build();
     }
 
     static Target target(TableId table) {

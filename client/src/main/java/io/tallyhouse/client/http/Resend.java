@@ -15,9 +15,8 @@ public enum Resend {
     public boolean isSettledBy(Failure refusal) {
         return switch (this) {
             case FREELY -> true;
-            // The server says these only after looking for the key. It may say the others without, or once it has
-            // forgotten the key.
-            case WITH_KEY -> refusal.httpStatus() == 400 || refusal.httpStatus() == 409;
+            // The server may give the other refusals without looking for the key, or once it has forgotten it.
+            case WITH_KEY -> refusal.settlesKey();
             case NEVER -> false;
         };
     }

@@ -120,8 +120,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
             return backend.onTable(request, table -> iceberg.committer().commit(table, commit));
         } catch (RequestException refusal) {
             // The table may have lost the name since an earlier copy of this request landed.
-            return meant.filter(table ->
-                            Refusals.isFinal(refusal) && iceberg.committer().wasApplied(table, commit))
+            return meant.filter(table -> refusal.failure() == Failure.NO_SUCH_TABLE
+                            && iceberg.committer().wasApplied(table, commit))
                     .map(Applied::new)
                     .orElseThrow(() -> refusal);
         }

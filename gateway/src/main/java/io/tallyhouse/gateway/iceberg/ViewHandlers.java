@@ -43,15 +43,17 @@ record ViewHandlers(Names names, Views views) {
     Response commit(Request request) {
         UpdateTableRequest update = Bodies.update(request);
         try {
-            return afterChange(names.onTable(request.tenant(), Kind.VIEW, request.tableName(), view -> {
-                views.commit(view, update, request.requestKey());
-                return view.id();
-            }));
+            return afterChange(names.onTable(
+                    request.tenant(),
+                    Kind.VIEW,
+                    request.tableName(),
+                    view -> views.commit(view, update, request.requestKey())));
         } catch (RequestException refusal) {
             // The view may have lost the name since an earlier copy of this request landed.
             return afterChange(Views.uuidIn(update)
                     .flatMap(request.tenant()::tableWithUuid)
-                    .filter(view -> Refusals.isFinal(refusal) && views.wasApplied(view, request.requestKey()))
+                    .filter(view ->
+                            refusal.failure() == Failure.NO_SUCH_VIEW && views.wasApplied(view, request.requestKey()))
                     .orElseThrow(() -> refusal));
         }
     }

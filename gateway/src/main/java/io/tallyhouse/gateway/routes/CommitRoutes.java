@@ -15,7 +15,6 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.CommitResult;
-import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableName;
@@ -55,14 +54,6 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
         return Response.json(("{\"snapshot-id\":" + result.getSnapshotId() + "}").getBytes(US_ASCII));
     }
 
-    /** A request that has landed must get its first answer, whatever would be wrong with it now. */
-    static CommitResult firstAnswerOr(RequestException refusal, Commits commits, TableId table, List<RequestKey> keys) {
-        if (keys.isEmpty() || refusal.failure() == Failure.UNAVAILABLE || refusal.failure() == Failure.UNKNOWN) {
-            throw refusal;
-        }
-        return commits.firstAnswer(table, keys).orElseThrow(() -> refusal);
-    }
-
     @Override
     public CompletableFuture<Response> start(Request request, Steps steps) {
         Posted posted = Posted.of(request);
@@ -72,8 +63,9 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
                 .orElseGet(() -> steps.begin(() -> land(posted, tables().layout(id, 0), MAX_LAYOUT_CHANGES, steps)))
                 .exceptionallyCompose(problem -> steps.run(
                         true,
-                        () -> firstAnswerOr(
-                                Steps.refusal(problem), backend.catalog().commits(), id, posted.keys())))
+                        () -> backend.catalog()
+                                .commits()
+                                .firstAnswerOrRefuse(posted.table(), posted.keys(), Steps.refusal(problem))))
                 .handle((result, problem) -> node.namingLeader(
                         id, problem == null ? landed(result) : Response.error(Steps.refusal(problem))));
     }

@@ -4,10 +4,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.google.common.net.MediaType;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tallyhouse.admission.Pass;
-import io.tallyhouse.admission.Work;
-import io.tallyhouse.catalog.KeyLifetimes;
-import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -15,9 +11,7 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
@@ -46,9 +40,14 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
                 UnsafeByteOperations.unsafeWrap(request.body()),
                 options,
                 request.requestKey(() -> options.fingerprint(request.body())));
-        Receipt receipt = request.query("table-uuid").isPresent()
-                ? backend.onPostedTable(request, table -> sink.append(table, post))
-                : appendByName(request, post);
+        Receipt receipt;
+        if (request.query("table-uuid").isPresent()) {
+            receipt = backend.onPostedTable(request, table -> sink.append(table, post));
+        } else if (request.query("create").orElse("").equals("true")) {
+            receipt = new CreatingPost(backend, sink, keyLifetime, request, post).land();
+        } else {
+            receipt = appendByName(request, post);
+        }
         return Response.json(
                 Json.object().put("snapshot-id", receipt.snapshotId()).put("rows", receipt.rows()));
     }
@@ -57,38 +56,9 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
         try {
             return backend.onTable(request, table -> sink.append(table, post));
         } catch (RequestException refusal) {
-            if (refusal.failure() != Failure.NO_SUCH_TABLE) {
-                throw refusal;
-            }
-            if (!request.query("create").orElse("").equals("true")) {
-                throw Failure.NO_SUCH_TABLE.because(refusal.getMessage() + "; create=true makes it from these events");
-            }
-        }
-        // Whatever would refuse the post must do so before there is a table.
-        post.key()
-                .ifPresent(key ->
-                        KeyLifetimes.requireRecent(key.getKey(), backend.clock().millis(), keyLifetime.toMillis()));
-        create(request, sink.firstDefinition(request.tenant().id(), post, request.query("partition-by")));
-        return backend.onTable(request, table -> sink.append(table, post));
-    }
-
-    /** It is DDL like any other, or posting would be a way round that limit. */
-    private void create(Request request, DefinitionChange definition) {
-        Pass pass = backend.admission().admit(request.tenant().id(), Work.DDL, 0);
-        Futures.await(pass.turn());
-        Pass.Outcome outcome = Pass.Outcome.FAILED;
-        try {
-            backend.home()
-                    .names()
-                    .create(request.tenant(), Kind.TABLE, request.tableName(), _ -> definition, Optional.empty());
-            outcome = Pass.Outcome.DONE;
-        } catch (RequestException refusal) {
-            // Of several first posts one makes the table, and all append to it.
-            if (refusal.failure() != Failure.ALREADY_EXISTS) {
-                throw refusal;
-            }
-        } finally {
-            pass.finish(outcome, 0);
+            throw refusal.failure() == Failure.NO_SUCH_TABLE
+                    ? Failure.NO_SUCH_TABLE.because(refusal.getMessage() + "; create=true makes it from these events")
+                    : refusal;
         }
     }
 

@@ -15,13 +15,13 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.EditCheck;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
+import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.List;
@@ -80,23 +80,36 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
         }
         List<RequestKey> keys = request.requestKey().stream().toList();
         Commits commits = backend.catalog().commits();
-        CommitResult result;
+        TableName name = request.tableName();
+        TableId id = request.query("table-uuid")
+                .or(choice::tableUuid)
+                .map(request.tenant()::tableWithUuid)
+                .orElseGet(() -> tableNamed(request))
+                .orElseThrow(() -> Names.Kind.TABLE.missing(name));
+        TableRef table = new TableRef(id, name);
         try {
-            result = backend.onTable(
-                    request,
-                    table -> commits.restore(
-                            table, choice.resolve(tables(), table).orElseThrow(), keys));
+            return CommitRoutes.landed(
+                    commits.restore(table, choice.resolve(tables(), table).orElseThrow(), keys));
         } catch (RequestException refusal) {
             // The table may have been renamed, or the tag removed, since the first attempt.
-            TableId table = request.query("table-uuid")
-                    .or(choice::tableUuid)
-                    .map(request.tenant()::tableWithUuid)
-                    .orElseGet(
-                            () -> backend.home().names().find(request.tenant(), Names.Kind.TABLE, request.tableName()))
-                    .orElseThrow(() -> refusal);
-            result = CommitRoutes.firstAnswerOr(refusal, commits, table, keys);
+            return CommitRoutes.landed(commits.firstAnswerOrRefuse(table, keys, refusal));
         }
-        return CommitRoutes.landed(result);
+    }
+
+    /** All copies of a keyed request mean the table that the first one found. */
+    private Optional<TableId> tableNamed(Request request) {
+        Names names = backend.home().names();
+        TableName name = request.tableName();
+        Optional<RequestKey> key = request.requestKey();
+        Optional<TableId> bound = key.map(given -> names.bindOrRefuse(
+                request.tenant(), name, BindingKeys.of(request, given, "restore"), Names.Kind.TABLE.missing(name)));
+        Optional<TableId> present = names.find(request.tenant(), Names.Kind.TABLE, name);
+        if (bound.isPresent() && present.isPresent() && !bound.equals(present)) {
+            throw Failure.EXPIRED.because(
+                    "key '%s' was used for table %s, which no longer has this name; add that table-uuid to get its answer, or use a new key to restore the present table"
+                            .formatted(key.orElseThrow().getKey(), bound.get()));
+        }
+        return bound.or(() -> present);
     }
 
     private static JsonNode describe(Snapshot snapshot) {

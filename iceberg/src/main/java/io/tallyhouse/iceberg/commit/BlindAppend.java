@@ -36,6 +36,10 @@ record BlindAppend(List<ManifestFile> parent) {
         try {
             return parentId(head, snapshot, tables)
                     .filter(id -> !Definitions.isFromBeforeRedefinition(head.definition(), Math.max(id, 1)))
+                    // Definitions that 0.1.0 wrote do not say when they replaced the columns.
+                    .filter(id -> Objects.equals(
+                                    snapshot.schemaId(), head.definition().getCurrentSchemaId())
+                            || !new LaterSnapshots(tables, head).mayHaveReplacedTable(id))
                     .map(id -> new BlindAppend(
                             id == 0
                                     ? List.of()

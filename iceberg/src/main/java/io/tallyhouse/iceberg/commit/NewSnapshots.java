@@ -8,6 +8,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.SnapshotView;
+import io.tallyhouse.model.catalog.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,11 +29,11 @@ final class NewSnapshots {
     private final boolean removesMain;
     private final boolean isBlind;
 
-    /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
+    /** How many commits that changed no row overtook a create-or-replace. Its sequence numbers all rise by that much. */
     private final long overtakenBy;
 
     /** @param isBlind it is a {@link BlindAppend}, which gets its parent, number and schema when it lands */
-    NewSnapshots(Listing listing, CommitRequest request, boolean isBlind) {
+    NewSnapshots(Listing listing, CommitRequest request, boolean isBlind, Tables tables) {
         this.isBlind = isBlind;
         this.listing = listing;
         this.added = request.updates(AddSnapshot.class).stream()
@@ -58,6 +59,12 @@ final class NewSnapshots {
                 ? Math.max(
                         0, listing.lastSequenceNumber() + 1 - added.getFirst().sequenceNumber())
                 : 0;
+        if (overtakenBy > 0
+                && new LaterSnapshots(tables, listing)
+                        .mayHaveChangedRows(added.getFirst().sequenceNumber() - 1)) {
+            throw Failure.CONFLICT.because(
+                    "Requirement failed: branch main has changed: rows were committed while the replacement was being written");
+        }
         checkLine(before);
     }
 

@@ -61,14 +61,33 @@ public final class TableCommitter {
     }
 
     public Applied commit(TableRef table, CommitRequest request) {
+        try {
+            return land(table, request);
+        } catch (RequestException refusal) {
+            // A client that is refused deletes the files of its commit.
+            TableRef meant = table.orMeant(request.tableUuid());
+            catalog.commits().firstAnswerOrRefuse(meant, request.keys(), refusal);
+            return new Applied(meant.id());
+        }
+    }
+
+    public boolean wasApplied(TableId table, CommitRequest request) {
+        return catalog.commits().firstAnswer(table, request.keys()).isPresent();
+    }
+
+    private Applied land(TableRef table, CommitRequest request) {
         // The shard checks the head and the definition that a snapshot was prepared for, so they may be a guess.
         TableDescription now = holds.of(table.id())
                 .filter(held -> request.addsSnapshotOn(SnapshotIds.shown(
                         held.getHead().getSnapshotId(), held.getHead().getAlias())))
                 .orElseGet(() -> catalog.tables().describe(table));
         for (int attempt = 1; ; attempt++) {
-            try {
-                return new Applied(table.id(), attempt(table, now, request));
+            boolean isProposed = false;
+            try (ImportMemory.Share share = memory.new Share()) {
+                Listing head = listings.of(table.id(), now);
+                Translation.Result result = translate(head, now, request, share);
+                isProposed = true;
+                return new Applied(table.id(), propose(table, head, result));
             } catch (RequestException refusal) {
                 if (!Refusals.isFinal(refusal)) {
                     throw refusal;
@@ -79,40 +98,39 @@ public final class TableCommitter {
                 // If the table moved meanwhile, the client's requirements decide whether that matters.
                 TableDescription before = now;
                 now = catalog.tables().describe(table);
-                if (attempt == MAX_ATTEMPTS
-                        || TableVersion.of(now.getHead()).equals(TableVersion.of(before.getHead()))) {
+                if (TableVersion.of(now.getHead()).equals(TableVersion.of(before.getHead()))) {
                     throw refusal;
+                }
+                if (attempt == MAX_ATTEMPTS) {
+                    throw isProposed && refusal.failure() == Failure.CONFLICT
+                            ? Failure.UNAVAILABLE.because("other commits kept getting in first", refusal)
+                            : refusal;
                 }
             }
         }
     }
 
-    /** Ask before refusing: a client that is refused deletes the files of its commit. */
-    public boolean wasApplied(TableId table, CommitRequest request) {
-        return catalog.commits().firstAnswer(table, request.keys()).isPresent();
-    }
-
-    private Optional<TableDescription> attempt(TableRef table, TableDescription now, CommitRequest request) {
+    private Translation.Result translate(
+            Listing head, TableDescription now, CommitRequest request, ImportMemory.Share share) {
         if (request.createsTable() && now.getHead().getState() != TableState.STAGED) {
             throw Failure.CONFLICT.because("Requirement failed: table already exists");
         }
-        try (ImportMemory.Share share = memory.new Share()) {
-            Listing head = listings.of(table.id(), now);
-            Translation.Result result = new Translation(head, request, store, layouts, lists)
-                    .run(BlindAppend.of(head, request, catalog.tables(), lists), share);
-            Commit commit = result.commit();
-            // A key is kept even if nothing changes, or its resend could undo a later change.
-            if (commit.getSnapshotsCount() > 0
-                    || commit.hasDefinitionChange()
-                    || commit.getRaiseFloorTo() > 0
-                    || commit.getKeysCount() > 0) {
-                holdForCleanUp(table.id(), result.expired());
-                return Optional.of(lists.commit(table, head, commit))
-                        .filter(CommitResult::hasHeld)
-                        .map(CommitResult::getHeld);
-            }
-            return Optional.empty();
+        return new Translation(head, request, store, layouts, lists).run(catalog.tables(), share);
+    }
+
+    private Optional<TableDescription> propose(TableRef table, Listing head, Translation.Result result) {
+        Commit commit = result.commit();
+        // A key is kept even if nothing changes, or its resend could undo a later change.
+        if (commit.getSnapshotsCount() > 0
+                || commit.hasDefinitionChange()
+                || commit.getRaiseFloorTo() > 0
+                || commit.getKeysCount() > 0) {
+            holdForCleanUp(table.id(), result.expired());
+            return Optional.of(lists.commit(table, head, commit))
+                    .filter(CommitResult::hasHeld)
+                    .map(CommitResult::getHeld);
         }
+        return Optional.empty();
     }
 
     /** A client that has expired snapshots goes on to read their manifest lists, and Spark fails if one is missing. */

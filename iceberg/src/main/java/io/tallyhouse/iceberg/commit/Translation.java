@@ -12,7 +12,10 @@ import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import java.util.Collections;
 import java.util.List;
@@ -52,14 +55,15 @@ final class Translation {
         this.base = Suppliers.memoize(listing::parseDefinition);
     }
 
-    Result run(Optional<BlindAppend> blind, ImportMemory.Share memory) {
+    Result run(Tables tables, ImportMemory.Share memory) {
+        Optional<BlindAppend> blind = BlindAppend.of(listing, request, tables, lists);
         TableId table = listing.table();
         Definition present = listing.definition();
         request.requirements().stream()
                 .filter(requirement -> blind.isEmpty() || !(requirement instanceof AssertRefSnapshotID))
                 .forEach(this::require);
         request.updates().forEach(update -> Unsupported.refuse(table, update));
-        NewSnapshots snapshots = new NewSnapshots(listing, request, blind.isPresent());
+        NewSnapshots snapshots = new NewSnapshots(listing, request, blind.isPresent(), tables);
         Commit.Builder commit =
                 Commit.newBuilder().setDefinitionVersion(present.getVersion()).addAllKeys(request.keys());
 
@@ -91,11 +95,20 @@ final class Translation {
         if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());
         }
+        if (!Definitions.allowsBlindAppends(present)
+                && commit.getSnapshotsList().stream().anyMatch(Translation::mayBeUpsert)) {
+            commit.setUneditedSince(listing.snapshotId());
+        }
         List<Long> expired = refs.expired(Set.copyOf(next.getTagsMap().values()));
         if (!expired.isEmpty()) {
             commit.setRaiseFloorTo(expired.getLast() + 1);
         }
         return new Result(commit.build(), expired);
+    }
+
+    /** An engine sends a merge or an upsert that matched no row as an append. A stream's rows do not depend on the table. */
+    private static boolean mayBeUpsert(SnapshotDraft draft) {
+        return draft.getOperation() == Operation.APPEND && draft.getWriterId().isEmpty();
     }
 
     private Optional<DefinitionEdit> editDefinition(DefinitionChange.Builder change, NewSnapshots snapshots) {

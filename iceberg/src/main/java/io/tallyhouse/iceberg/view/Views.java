@@ -62,30 +62,43 @@ public final class Views {
         return metadata(view.id(), catalog.tables().describe(view).getDefinition());
     }
 
-    public void commit(TableRef view, UpdateTableRequest request, Optional<RequestKey> key) {
+    /** Returns the view that was changed, now or by an earlier copy of the request. */
+    public TableId commit(TableRef view, UpdateTableRequest request, Optional<RequestKey> key) {
         List<RequestKey> keys = key.stream().toList();
-        for (int attempt = 1; ; attempt++) {
-            Definition definition = catalog.tables().describe(view).getDefinition();
-            if (wasApplied(view.id(), key)) {
-                return;
-            }
-            ViewMetadata next = updated(view.id(), definition, request);
-            try {
-                catalog.commits()
-                        .commit(
-                                view,
-                                Commit.newBuilder()
-                                        .setDefinitionVersion(definition.getVersion())
-                                        .setDefinitionChange(
-                                                DefinitionChange.newBuilder().setNext(with(definition, next)))
-                                        .addAllKeys(keys)
-                                        .build());
-                return;
-            } catch (RequestException refusal) {
-                if (refusal.failure() != Failure.CONFLICT || attempt == MAX_ATTEMPTS) {
-                    throw refusal;
+        try {
+            for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+                if (tryCommit(view, request, keys)) {
+                    return view.id();
                 }
             }
+        } catch (RequestException refusal) {
+            TableRef meant = view.orMeant(uuidIn(request));
+            catalog.commits().firstAnswerOrRefuse(meant, keys, refusal);
+            return meant.id();
+        }
+        throw Failure.UNAVAILABLE.because("other changes of the view kept getting in first");
+    }
+
+    /** False if another change got in first. The request's own requirements decide whether that matters. */
+    private boolean tryCommit(TableRef view, UpdateTableRequest request, List<RequestKey> keys) {
+        Definition definition = catalog.tables().describe(view).getDefinition();
+        if (catalog.commits().firstAnswer(view.id(), keys).isPresent()) {
+            return true;
+        }
+        Commit commit = Commit.newBuilder()
+                .setDefinitionVersion(definition.getVersion())
+                .setDefinitionChange(DefinitionChange.newBuilder()
+                        .setNext(with(definition, updated(view.id(), definition, request))))
+                .addAllKeys(keys)
+                .build();
+        try {
+            catalog.commits().commit(view, commit);
+            return true;
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.CONFLICT) {
+                throw refusal;
+            }
+            return false;
         }
     }
 

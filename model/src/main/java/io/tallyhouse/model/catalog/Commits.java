@@ -1,5 +1,7 @@
 package io.tallyhouse.model.catalog;
 
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
@@ -22,8 +24,15 @@ public interface Commits {
         return Steps.await(steps -> commit(table, commit, steps));
     }
 
-    /** The first answer to a request with one of these keys. Ask before refusing a request for any other reason. */
+    /** The first answer to a request with one of these keys. If that was a refusal which was kept, it is thrown. */
     Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys);
+
+    /**
+     * The last step of a request that has failed. If another copy of it has landed, this returns that answer. Otherwise it
+     * throws the failure, and one that {@linkplain Failure#settlesKey settles the key} is first kept under the first key,
+     * so that no copy can land later.
+     */
+    CommitResult firstAnswerOrRefuse(TableRef table, List<RequestKey> keys, RequestException failure);
 
     /** Makes a new snapshot that holds the files of a readable one. */
     CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys);

@@ -136,15 +136,16 @@ class LostRepliesIT {
 
     @Test
     void aResendOfAnOvertakenReplacementDiscardsNothingMore() throws Exception {
+        nativeTable.append(Events.rows(1));
         Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
         replace.newAppend().appendFile(write(replace.table(), 2)).commit();
-        nativeTable.append(Events.rows(1));
+        StockClient.rewrite(catalog.loadTable(name("events")), 1);
         proxy.loseNextReply(500, () -> nativeTable.append(Events.rows(3)));
 
         replace.commitTransaction();
 
         assertResendsSucceed();
-        assertThat(nativeTable.head().snapshotId()).isEqualTo(3);
+        assertThat(nativeTable.head().snapshotId()).isEqualTo(4);
         nativeTable.updateProperties(change -> change.set("history.expire.max-snapshots-to-keep", "1"));
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> Iterables.size(catalog.loadTable(name("events")).snapshots()) == 1);

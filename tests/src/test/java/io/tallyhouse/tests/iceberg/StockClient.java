@@ -14,6 +14,7 @@ import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericFileWriterFactory;
@@ -53,6 +54,13 @@ final class StockClient {
     static DataFile write(Table table, long... ids) {
         var writer = writers(table).newDataWriter(newFile(table), table.spec(), null);
         return written(writer, Events.rows(ids)).dataFiles().getFirst();
+    }
+
+    /** Compacts a table that holds exactly these ids. */
+    static void rewrite(Table table, long... ids) {
+        RewriteFiles rewrite = table.newRewrite();
+        table.newScan().planFiles().forEach(task -> rewrite.deleteFile(task.file()));
+        rewrite.addFile(write(table, ids)).commit();
     }
 
     static DeleteFile deleteIds(Table table, long... ids) {

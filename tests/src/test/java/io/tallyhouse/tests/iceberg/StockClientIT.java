@@ -37,6 +37,7 @@ import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -132,7 +133,7 @@ class StockClientIT {
     }
 
     @Test
-    void anOvertakenReplacementLandsWholeAfterTheCommitsThatOvertookIt() {
+    void aReplacementThatOnlyRewritesOvertookLandsWholeAfterThem() {
         var nativeTable = Events.create(tenant, "events");
         nativeTable.append(Events.rows(1));
         Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
@@ -154,9 +155,11 @@ class StockClientIT {
         long lastId = staged.currentSnapshot().snapshotId();
         replace.manageSnapshots().createTag("fresh", firstId).commit();
         Table table = catalog.loadTable(name("events"));
-        nativeTable.append(Events.rows(2));
-        table.newRowDelta().addDeletes(StockClient.deleteIds(table, 1, 11)).commit();
-        nativeTable.append(Events.rows(3));
+        for (int rewrites = 0; rewrites < 3; rewrites++) {
+            StockClient.rewrite(table, 1);
+        }
+
+        long overtakingId = table.currentSnapshot().snapshotId();
 
         replace.commitTransaction();
 
@@ -169,7 +172,8 @@ class StockClientIT {
                 .containsExactlyInAnyOrder(5L, 6L);
         assertThat(readIds(table)).containsExactly(11L, 12L, 13L);
         assertThat(Events.readIds(nativeTable)).containsExactlyInAnyOrder(11L, 12L, 13L);
-        assertThat(readIds(IcebergGenerics.read(table).useSnapshot(4))).containsExactly(2L, 3L);
+        assertThat(readIds(IcebergGenerics.read(table).useSnapshot(overtakingId)))
+                .containsExactly(1L);
 
         table.newRowDelta().addDeletes(StockClient.deleteIds(table, 12)).commit();
         table.newAppend().appendFile(write(table, 10)).commit();
@@ -177,15 +181,30 @@ class StockClientIT {
         table.refresh();
         assertThat(readIds(table)).containsExactly(4L, 10L, 11L, 13L);
         assertThat(readIds(IcebergGenerics.read(table).appendsAfter(lastId))).containsExactly(4L, 10L);
-        assertThatThrownBy(() -> readIds(IcebergGenerics.read(table).appendsAfter(2)))
+        assertThatThrownBy(() -> readIds(IcebergGenerics.read(table).appendsAfter(overtakingId)))
                 .hasMessageContaining("not an ancestor");
+    }
+
+    @Test
+    void aReplacementThatNewRowsOvertookIsRefusedAndLosesNothing() {
+        var nativeTable = Events.create(tenant, "events");
+        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
+        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
+        nativeTable.append(Events.rows(1));
+        StockClient.rewrite(catalog.loadTable(name("events")), 1);
+
+        assertThatThrownBy(replace::commitTransaction)
+                .isInstanceOf(CommitFailedException.class)
+                .hasMessageContaining("rows were committed");
+        assertThat(Events.readIds(nativeTable)).containsExactly(1L);
     }
 
     @Test
     void anOvertakenReplacementThatKeepsAFileIsRefusedAndLosesNothing() throws Exception {
         Table table = catalog.createTable(name("events"), Events.SCHEMA);
         DataFile kept = write(table, 1);
-        table.newAppend().appendFile(kept).commit();
+        DataFile rewritten = write(table, 3);
+        table.newAppend().appendFile(kept).appendFile(rewritten).commit();
         Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
         replace.newAppend()
                 .appendFile(kept)
@@ -201,7 +220,7 @@ class StockClientIT {
                 """.formatted(
                         SnapshotParser.toJson(stale, false).replaceFirst("\"parent-snapshot-id\":\\d+,", ""),
                         stale.snapshotId());
-        nativeTable.append(Events.rows(3));
+        table.newRewrite().deleteFile(rewritten).addFile(write(table, 3)).commit();
 
         assertThatThrownBy(replace::commitTransaction).isInstanceOf(BadRequestException.class);
         HttpResponse<String> reply = post("namespaces/app/tables/events", body);

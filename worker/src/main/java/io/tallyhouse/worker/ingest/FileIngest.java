@@ -79,7 +79,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
             }
             writable.invalidate(table);
             // A post that has landed gets its first answer, whatever would be wrong with it now.
-            CommitResult first = catalog.commits().firstAnswer(table.id(), keys).orElseThrow(() -> refusal);
+            CommitResult first = catalog.commits().firstAnswerOrRefuse(table, keys, refusal);
             return new Receipt(first.getSnapshotId(), posted.rows(table.id(), parquet));
         }
     }

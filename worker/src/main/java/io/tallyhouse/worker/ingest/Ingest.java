@@ -70,14 +70,8 @@ public final class Ingest implements EventSink, AutoCloseable {
             return Futures.await(waiting.answer);
         } catch (RequestException refusal) {
             // A post that has landed gets its first answer, whatever would be wrong with it now.
-            if (post.key().isEmpty()
-                    || refusal.failure() == Failure.UNAVAILABLE
-                    || refusal.failure() == Failure.UNKNOWN) {
-                throw refusal;
-            }
             CommitResult first = catalog.commits()
-                    .firstAnswer(table.id(), List.of(waiting.key))
-                    .orElseThrow(() -> refusal);
+                    .firstAnswerOrRefuse(table, post.key().stream().toList(), refusal);
             return new Receipt(first.getSnapshotId(), encoders.run(table.id().tenant(), _ -> Rows.count(post)));
         }
     }
@@ -144,7 +138,7 @@ public final class Ingest implements EventSink, AutoCloseable {
         try {
             result = catalog.commits().commit(table, batch.commit());
         } catch (RequestException refusal) {
-            boolean mayBeOneKey = refusal.failure() == Failure.INVALID || refusal.failure() == Failure.EXPIRED;
+            boolean mayBeOneKey = refusal.failure().settlesKey() || refusal.failure() == Failure.EXPIRED;
             if (refusal.failure() == Failure.CONFLICT || (mayBeOneKey && refuseBadKeys(table.id(), batch))) {
                 return false;
             }
@@ -167,7 +161,7 @@ public final class Ingest implements EventSink, AutoCloseable {
         return landed;
     }
 
-    /** A key that is too old, or was used for other events, must fail only its own post. Returns whether one did. */
+    /** A key that is too old, was refused or was used for other events must fail only its own post. Returns whether one did. */
     private boolean refuseBadKeys(TableId table, Batch batch) {
         boolean any = false;
         for (Waiting post : batch.rows().keySet()) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +73,20 @@ class BatchingTest {
                 .containsExactly(1L, 4L, 4L, 4L);
         assertThat(table.ids()).isEqualTo(TestTable.range(0, 5));
         assertThat(Sender.columns(table)).hasSize(2);
+    }
+
+    @Test
+    void aPostThatWasRefusedStaysRefusedAndFailsNoOtherInItsBatch() {
+        String events = "{'id':90,'region':'eu'}";
+        table.evolve(TestTable.EVENTS.findField("id"));
+        assertThatThrownBy(() -> otherNode.sendWithKey(table, "k", events)).hasMessageContaining("region");
+        table.evolve(TestTable.EVENTS.findField("id"), NestedField.optional(3, "region", Types.StringType.get()));
+
+        List<CompletableFuture<Receipt>> answers = together(Map.entry("k", events), Map.entry("new", "{'id':1}"));
+
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("use a new key");
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L);
     }
 
     @Test

@@ -9,17 +9,20 @@ import io.tallyhouse.model.RequestException;
 public final class Refusals {
     private Refusals() {}
 
-    static Refusal of(RequestException refused) {
+    public static Refusal of(RequestException refused) {
         return Refusal.newBuilder()
                 .setFailure(refused.failure().name())
                 .setMessage(refused.getMessage())
                 .build();
     }
 
+    static RequestException thrown(Refusal refusal) {
+        return Failure.valueOf(refusal.getFailure()).because(refusal.getMessage());
+    }
+
     public static TableReply unlessRefused(TableReply reply) {
         if (reply.hasRefusal()) {
-            throw Failure.valueOf(reply.getRefusal().getFailure())
-                    .because(reply.getRefusal().getMessage());
+            throw thrown(reply.getRefusal());
         }
         return reply;
     }

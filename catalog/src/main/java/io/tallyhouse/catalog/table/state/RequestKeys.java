@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.table.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.table.proto.Refusal;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.model.Failure;
@@ -19,7 +20,10 @@ final class RequestKeys {
         return KeyLifetimes.keptMs(table.policy.getKeyLifetimeMs());
     }
 
-    /** Null if the request is new. A key that is too old to tell, or was used for another request, is refused. */
+    /**
+     * Null if the request is new. It is refused if it was before, or if its key is too old to tell or was used for
+     * another request.
+     */
     static @Nullable CommitResult firstAnswer(TableView table, List<RequestKey> keys) {
         CommitResult.Builder answer = CommitResult.newBuilder();
         OrderedKeys ordered = new OrderedKeys(table);
@@ -35,9 +39,24 @@ final class RequestKeys {
         if (answer.getKnownKeysCount() > 0) {
             return answer.build();
         }
-        keys.forEach(key ->
-                KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs()));
+        for (RequestKey key : keys) {
+            Refusal refusal =
+                    table.row.getKeepsRefusals() ? table.find(refusalKey(table, key), Refusal.parser()) : null;
+            if (refusal != null) {
+                throw Refusals.thrown(refusal);
+            }
+            KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
+        }
         return null;
+    }
+
+    /** Shuts out every copy of a new request. A corrected one has another fingerprint, so it may use the same key. */
+    static void rememberRefusal(TableEdit table, RequestKey key, Refusal refusal) {
+        Key row = refusalKey(table, key);
+        table.put(row, refusal);
+        table.row.setKeepsRefusals(true);
+        Timers.deleteRowAt(
+                table, table.now.logTimeMs() + Math.max(keptMs(table), untilRefusedMs(table, key.getKey())), row);
     }
 
     /** A key goes with the snapshot row that lists it. Every new row must come through here, with keys or without. */
@@ -119,6 +138,10 @@ final class RequestKeys {
         return snapshot != null && snapshot.getOrderedKey().getKey().equals(key)
                 ? answer(snapshot.getOrderedKey(), snapshot.getSnapshot().getId())
                 : table.find(key(table, key), RequestKeyRow.parser());
+    }
+
+    private static Key refusalKey(TableView table, RequestKey key) {
+        return table.key(RowKind.REFUSED_REQUEST).addLong(key.getFingerprint()).add(key.getKey());
     }
 
     private static Key key(TableView table, String key) {

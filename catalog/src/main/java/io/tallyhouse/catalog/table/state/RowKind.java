@@ -57,7 +57,9 @@ enum RowKind {
     /** Removing snapshot. */
     RUN_ENTRIES(26),
     /** Removing snapshot, then the adding snapshot and ordinal of the first file. */
-    DOOMED_RUN(27);
+    DOOMED_RUN(27),
+    /** The request's fingerprint, then its key's text. */
+    REFUSED_REQUEST(28);
 
     private final byte marker;
 

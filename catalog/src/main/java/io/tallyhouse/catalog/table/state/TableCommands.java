@@ -7,10 +7,13 @@ import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each command to the class that knows its rules. */
 final class TableCommands {
@@ -45,15 +48,38 @@ final class TableCommands {
             throw TableView.noSuchTable(target);
         }
         TableEdit table = edit(target, stored == null ? TableRow.getDefaultInstance() : stored);
-        TableReply.Builder reply = command.hasLand() ? land(table, command.getLand()) : change(table);
+        TableReply.Builder reply = switch (command.getCommandCase()) {
+            case LAND -> land(table, command.getLand());
+            case REFUSE -> refuse(table, command.getRefuse());
+            default -> change(table);
+        };
         table.save();
         return reply.setCrowded(table.hasBecomeCrowded());
     }
 
+    /** The key comes before every refusal: since the first answer, the table may have been renamed or dropped. */
+    private @Nullable CommitResult firstAnswer(TableEdit table, List<RequestKey> keys) {
+        if (command.getTarget().getByName()) {
+            table.requireReachable(command.getTarget());
+        }
+        return RequestKeys.firstAnswer(table, keys);
+    }
+
+    private TableReply.Builder refuse(TableEdit table, TableCommand.Refuse refuse) {
+        CommitResult first = firstAnswer(table, refuse.getKeysList());
+        if (first != null) {
+            return TableReply.newBuilder().setResult(first);
+        }
+        // The large commit that is landing may be a copy of this request.
+        table.requireNoLanding();
+        if (!table.isDropped() && !table.tenant.getDeleted()) {
+            RequestKeys.rememberRefusal(table, refuse.getKeys(0), refuse.getRefusal());
+        }
+        return TableReply.newBuilder();
+    }
+
     private TableReply.Builder land(TableEdit table, TableCommand.Land land) {
-        // The key comes before every refusal: since the first answer, the table may have been renamed or dropped.
-        CommitResult first =
-                RequestKeys.firstAnswer(table, land.getHeader().getCommit().getKeysList());
+        CommitResult first = firstAnswer(table, land.getHeader().getCommit().getKeysList());
         if (first != null) {
             return TableReply.newBuilder().setResult(first);
         }

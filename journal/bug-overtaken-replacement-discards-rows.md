@@ -1,0 +1,24 @@
+# An overtaken create-or-replace discarded acknowledged rows
+
+## Who found it
+It was a known issue, kept on purpose because Iceberg's own catalogs let a replacement win.
+
+## How it showed
+Rows that were acknowledged while an engine wrote its replacement left the table, even when the replacement was selected from that table. A copy of the request that came after its key had
+expired emptied the table again.
+
+## The cause
+Such a request asserts nothing about `main`, and the catalog renumbered its snapshots past any commits that had overtaken it.
+
+## The fix
+The first snapshot's sequence number says which head the engine loaded. The catalog reads the snapshots since then, and answers 409 unless each is a rewrite or an empty append. One that has expired
+counts as a change. The commit is then a compare-and-swap on the head that was checked. A late copy is refused by the same rule, since its first landing is among those snapshots.
+
+A replacement with no snapshot says nothing of what it loaded, and has read no rows. It takes effect at its commit.
+
+## The cost
+A replacement of a busy table needs a gap between commits. SQL's `CREATE OR REPLACE TABLE` proposes its files again until it finds one. An overtaken replacement reads the later snapshots' rows.
+Speed was not measured.
+
+## The test
+`StockClientIT#aReplacementThatNewRowsOvertookIsRefusedAndLosesNothing`. Three tests that had appends overtake a replacement now have rewrites do so.
