@@ -68,7 +68,7 @@ final class PromisedFiles implements RenderedObjects {
         return TableVersion.ofPath(path)
                 .map(version -> metadataFile(table, version))
                 .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
-                .or(() -> renderings.store().stat(TablePaths.key(table, path)));
+                .or(() -> renderings.store().find(TablePaths.key(table, path)));
     }
 
     private FoundObject manifestList(TableId table, PromisedNames.ListName name) {

@@ -90,7 +90,7 @@ final class Acceptor {
             keys.forEach(key -> response.addGranted(ballot > promised(key)));
             promise(keys, ballot);
         }
-        response.setClock(ballots.next());
+        response.setClock(ballots.next()).setUnsureThrough(disk.index().state().getUnsureThrough());
         boolean diskIsBehind = !canPromiseAtOnce(ballot) || keys.stream().anyMatch(unsyncedKeys::contains);
         CompletableFuture<Response> votes =
                 diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
@@ -155,7 +155,9 @@ final class Acceptor {
             return proposal;
         }
         Blocks.requireIntact(proposal.getKey(), 0, proposal.getPayload().getBlocks());
-        return disk.space().isFull() ? proposal.toBuilder().clearPayload().build() : proposal;
+        return disk.space().hasRoom(proposal.getCompleting())
+                ? proposal
+                : proposal.toBuilder().clearPayload().build();
     }
 
     private long promised(String key) {

@@ -104,14 +104,14 @@ final class Batch {
         return true;
     }
 
-    /** Gives a row other bytes for the same vote. False if they are an upload that has gone. */
-    boolean relocate(String key, Payload payload, boolean intact) {
+    /** Gives a row other, intact bytes for the same vote. False if they are an upload that has gone. */
+    boolean relocate(String key, Payload payload) {
         Row old = row(key);
         Row.Builder row = old.toBuilder();
         if (!store(payload, row)) {
             return false;
         }
-        row.getVoteBuilder().setHeld(intact);
+        row.getVoteBuilder().setHeld(true);
         replace(key, old, row);
         return true;
     }
@@ -119,16 +119,19 @@ final class Batch {
     /** Gives a row the bytes of {@code write}. False if it no longer wants them, or they are an upload that has gone. */
     boolean refill(String key, Write write, Payload payload) {
         Vote vote = row(key).getVote();
-        return Tally.isFor(vote, write.getId()) && !vote.getHeld() && relocate(key, payload, true);
+        return Tally.isFor(vote, write.getId()) && !vote.getHeld() && relocate(key, payload);
     }
 
-    /** Notes that a copy is damaged, or is gone altogether, unless the row has moved on from {@code location}. */
-    void distrust(String key, Location location, boolean gone) {
+    /**
+     * Notes that a copy could not be read, unless the row has moved on from {@code location}. Its bytes stay until they
+     * are replaced, since the error may pass, and their other blocks may be the only good ones.
+     */
+    void distrust(String key, Location location) {
         Row old = row(key);
         if (old.hasLocation() && old.getLocation().equals(location)) {
             Row.Builder row = old.toBuilder();
             row.getVoteBuilder().setHeld(false);
-            replace(key, old, gone ? row.clearLocation() : row);
+            replace(key, old, row);
         }
     }
 
@@ -138,6 +141,13 @@ final class Batch {
         if (old.getSequence() == sequence) {
             replace(key, old, Row.newBuilder());
         }
+    }
+
+    /** Enters a row in queues and totals that have nothing of it. */
+    void deriveFrom(String key, Row row) {
+        trackVote(key, row, 1);
+        trackLocation(key, row, 1);
+        trackWanted(key, row, 1);
     }
 
     void setLoose(long file, boolean loose) {

@@ -2,6 +2,7 @@ package io.tallyhouse.store;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
@@ -19,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,19 +38,24 @@ final class BatchWriter implements Closeable {
     private final Supplier<Batch> batches;
     private final DiskMark mark;
     private final DiskSpace space;
+    private final DiskHealth health;
     private final long spacingNanos;
     private final ByteBudget budget = new ByteBudget();
     private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
     private final Thread thread;
     private Scheduling scheduling = Scheduling.PROMPT;
+    /** Stays open from a failed batch until a good one. */
+    private DiskHealth.@Nullable Io unfinished;
+
     private boolean closed;
     private volatile boolean failing;
 
-    BatchWriter(Supplier<Batch> batches, DiskMark mark, DiskSpace space, Duration spacing) {
+    BatchWriter(Supplier<Batch> batches, DiskMark mark, DiskSpace space, DiskHealth health, Duration spacing) {
         this.spacingNanos = spacing.toNanos();
         this.batches = batches;
         this.mark = mark;
         this.space = space;
+        this.health = health;
         thread = Thread.ofPlatform().name("store-writer").daemon().start(this::run);
     }
 
@@ -68,6 +75,13 @@ final class BatchWriter implements Closeable {
     /** After a failed batch and until a good one, the disk may hold votes that reads do not show. */
     boolean isFailing() {
         return failing;
+    }
+
+    /** Call now and then, since a node that is kept out for its disk is asked to write nothing. */
+    void retryIfFailing() {
+        if (failing) {
+            Futures.await(flush());
+        }
     }
 
     @Override
@@ -105,8 +119,12 @@ final class BatchWriter implements Closeable {
     }
 
     private void write(List<Step> taken) {
+        DiskHealth.Io io = unfinished == null ? health.begin() : unfinished;
+        unfinished = io;
         try {
             DiskState state = commitAll(taken);
+            io.close();
+            unfinished = null;
             failing = false;
             taken.forEach(step -> step.done().complete(state));
         } catch (IOException | RuntimeException | Error problem) {

@@ -7,13 +7,11 @@ import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Row;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. An old
@@ -22,7 +20,7 @@ import java.util.Optional;
 final class Compactor {
     private static final int OBJECTS_PER_STEP = 64;
 
-    private record Move(String key, Row row, Optional<ByteString> blocks) {}
+    private record Move(String key, Location from, ByteString blocks) {}
 
     private final Disk disk;
     private final Copies copies;
@@ -52,7 +50,7 @@ final class Compactor {
     /** A quiet node's redo log would otherwise keep deleted bytes for ever. */
     void eraseLogIfDue() throws IOException {
         long nowMs = clock.millis();
-        if (Math.abs(nowMs - disk.index().state().getLogErasedAtMs()) >= eraseWithin.toMillis()) {
+        if (Periods.isOver(eraseWithin, disk.index().state().getLogErasedAtMs(), nowMs)) {
             disk.writer().commit(_ -> disk.log().startErasing());
             while (disk.log().isErasing()) {
                 disk.log().checkpoint();
@@ -66,11 +64,11 @@ final class Compactor {
         return use.garbageBytes() >= use.liveBytes() && (disk.space().isFull() || !draining.isDraining(use));
     }
 
-    /** A pack's number is the time of its start. */
     private boolean isOld(long pack) {
-        return Duration.between(Instant.EPOCH.plusNanos(pack), clock.instant()).compareTo(eraseWithin) >= 0;
+        return Periods.isOver(eraseWithin, Packs.startedAtMs(pack), clock.millis());
     }
 
+    /** An object that cannot be read stays where it is, and keeps the pack, until a refill has replaced it. */
     private void compact(long pack) throws IOException {
         disk.writer().commit(_ -> disk.packs().finish(pack));
         for (long offset = 0; disk.packs().liveBytes(pack) > 0; ) {
@@ -91,7 +89,8 @@ final class Compactor {
             for (Map.Entry<Long, String> packed : page) {
                 Row row = disk.index().row(packed.getValue());
                 if (row.getLocation().getPack() == pack) {
-                    moves.add(new Move(packed.getValue(), row, copies.readStored(row, 0, Blocks.CHUNK_BLOCKS, files)));
+                    copies.readIntact(packed.getValue(), row, 0, Blocks.CHUNK_BLOCKS, files)
+                            .ifPresent(blocks -> moves.add(new Move(packed.getValue(), row.getLocation(), blocks)));
                 }
             }
         }
@@ -99,15 +98,9 @@ final class Compactor {
     }
 
     private static void apply(Move move, Batch batch) {
-        Location from = move.row().getLocation();
-        if (move.blocks().isEmpty()) {
-            batch.distrust(move.key(), from, true);
-        } else if (batch.row(move.key()).getLocation().equals(from)) {
-            ByteString blocks = move.blocks().get();
+        if (batch.row(move.key()).getLocation().equals(move.from())) {
             batch.relocate(
-                    move.key(),
-                    Payload.newBuilder().setBlocks(blocks).build(),
-                    Blocks.areIntact(move.key(), 0, blocks));
+                    move.key(), Payload.newBuilder().setBlocks(move.blocks()).build());
         }
     }
 }

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /** Reads this node's copies, and notes any damage that a read finds so that it is repaired. */
 final class Copies {
+    /** How a holder tells a reader that some of the blocks may be intact. Callers of the store see {@code UNAVAILABLE}. */
+    static final Failure DAMAGED = Failure.CONFLICT;
+
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
 
     private final Disk disk;
@@ -61,22 +64,27 @@ final class Copies {
         if (!Tally.isFor(row.getVote(), read.getWriteId()) || !row.hasLocation()) {
             throw Failure.NOT_FOUND.because("no copy of " + key);
         }
-        Optional<ByteString> blocks = readStored(row, read.getFirstBlock(), read.getBlockCount(), files)
-                .filter(stored -> Blocks.areIntact(key, read.getFirstBlock(), stored));
-        if (blocks.isPresent()) {
-            return blocks.get();
-        }
+        return readIntact(key, row, read.getFirstBlock(), read.getBlockCount(), files)
+                .orElseThrow(() -> DAMAGED.because("the copy of " + key + " is damaged"));
+    }
+
+    /** Empty if any of the blocks is damaged or cannot be read. */
+    Optional<ByteString> readIntact(String key, Row row, long firstBlock, long blockCount, OpenFiles files) {
+        Optional<ByteString> blocks = readStored(row, firstBlock, blockCount, files)
+                .filter(stored -> Blocks.areIntact(key, firstBlock, stored));
         // A copy that was deleted or compacted during the read is not damaged.
-        if (row.getVote().getHeld() && disk.index().row(key).getLocation().equals(row.getLocation())) {
+        if (blocks.isEmpty()
+                && row.getVote().getHeld()
+                && disk.index().row(key).getLocation().equals(row.getLocation())) {
             LOG.warn("The copy of {} in {} is damaged, and will be replaced", key, path(row.getLocation()));
             damaged.increment();
-            disk.writer().commit(batch -> batch.distrust(key, row.getLocation(), false));
+            disk.writer().commit(batch -> batch.distrust(key, row.getLocation()));
         }
-        throw Failure.UNAVAILABLE.because("the copy of " + key + " is damaged");
+        return blocks;
     }
 
     /** Unverified. Empty if the disk has lost the blocks; an error that says nothing about them is thrown. */
-    Optional<ByteString> readStored(Row row, long firstBlock, long blockCount, OpenFiles files) {
+    private Optional<ByteString> readStored(Row row, long firstBlock, long blockCount, OpenFiles files) {
         long start = firstBlock * Blocks.FRAMED_BLOCK_BYTES;
         long rest = Blocks.framedSize(row.getVote().getWrite().getSize()) - start;
         if (rest <= 0) {

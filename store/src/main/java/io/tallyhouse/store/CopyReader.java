@@ -6,6 +6,7 @@ import io.tallyhouse.store.format.Request;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Fetches blocks of one write from whichever holder has them intact. */
 final class CopyReader {
@@ -19,8 +20,25 @@ final class CopyReader {
         this.peers = peers;
     }
 
-    /** Tries each holder once, turning to the next as soon as one fails or is slow. */
+    /** If every copy of the range has damage, each block may still have a copy that has none. */
     ByteString fetch(Read read) {
+        Replies replies = ask(read);
+        if (replies.awaitUntil(answers -> !answers.isEmpty(), Long.MAX_VALUE)) {
+            return replies.gather(1, 0).getFirst().getBlocks();
+        }
+        if (read.getBlockCount() == 1 || !replies.anyFailedWith(Copies.DAMAGED)) {
+            throw replies.shortfall();
+        }
+        return ByteString.copyFrom(IntStream.range(0, read.getBlockCount())
+                .mapToObj(block -> fetch(read.toBuilder()
+                        .setFirstBlock(read.getFirstBlock() + block)
+                        .setBlockCount(1)
+                        .build()))
+                .toList());
+    }
+
+    /** Tries each holder once, turning to the next as soon as one fails or is slow. */
+    private Replies ask(Read read) {
         Request request = Request.newBuilder().setRead(read).build();
         Replies replies = new Replies();
         List<String> holders = placements.get().holders(read.getKey()).all();
@@ -34,6 +52,6 @@ final class CopyReader {
                 break;
             }
         }
-        return replies.gather(1, Long.MAX_VALUE).getFirst().getBlocks();
+        return replies;
     }
 }

@@ -31,10 +31,14 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** The RocksDB under the index. Any thread may use it, even while it closes. */
+/**
+ * The RocksDB under the index. Any thread may use it, even while it closes. RocksDB refuses every write after one that has
+ * failed, so the next write opens it again, and an instance that only reads stands in until that succeeds.
+ */
 final class Database implements Closeable {
     private static final long BLOCK_CACHE_BYTES = 128L << 20;
     private static final long WRITE_BUFFER_BYTES = 32L << 20;
+    private static final long REOPEN_PAUSE_NANOS = 1_000_000_000;
 
     @FunctionalInterface
     private interface Access<T> {
@@ -55,10 +59,16 @@ final class Database implements Closeable {
     private final WriteOptions synced = new WriteOptions().setSync(true);
     private final StampedLock closing = new StampedLock();
     private final FlushWatch flushes = new FlushWatch();
-    private final RocksDB rocks;
+    private final Path directory;
+    private RocksDB rocks;
     private boolean closed;
+    private boolean readOnly;
+    private @Nullable UncheckedIOException writeFailure;
+    private long reopenAtNanos = System.nanoTime();
+    private long syncedSequence;
 
     Database(Path directory) throws IOException {
+        this.directory = directory;
         options.setCreateIfMissing(true)
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
                 .setMaxWriteBufferNumber(4)
@@ -86,6 +96,8 @@ final class Database implements Closeable {
             throw new IOException(
                     "cannot open the store's index in " + directory + ": " + problem.getMessage(), problem);
         }
+        options.setCreateIfMissing(false);
+        syncedSequence = rocks.getLatestSequenceNumber();
     }
 
     Optional<byte[]> get(byte[] key) {
@@ -94,7 +106,16 @@ final class Database implements Closeable {
 
     /** False if the filters in memory rule the key out. Never touches the disk. */
     boolean mayHave(byte[] key) {
-        return access(() -> rocks.keyMayExist(key, null));
+        // Not while another instance takes over, which waits for reads that may hang.
+        long stamp = closing.tryReadLock();
+        if (stamp == 0) {
+            return true;
+        }
+        try {
+            return closed || rocks.keyMayExist(key, null);
+        } finally {
+            closing.unlockRead(stamp);
+        }
     }
 
     /** Up to {@code limit} entries from {@code from} and below {@code to}, as they were at one moment. */
@@ -118,7 +139,7 @@ final class Database implements Closeable {
 
     /** Applies and syncs all of the edits or none. RocksDB inserts them fastest in order. */
     void write(Iterator<Edit> edits) {
-        access(() -> {
+        change(() -> {
             try (WriteBatch batch = new WriteBatch()) {
                 while (edits.hasNext()) {
                     Edit edit = edits.next();
@@ -134,12 +155,19 @@ final class Database implements Closeable {
         });
     }
 
+    void deleteRange(byte[] from, byte[] to) {
+        change(() -> {
+            rocks.deleteRange(synced, from, to);
+            return from;
+        });
+    }
+
     boolean flushIsStuck(long nowNanos) {
         return flushes.isStuck(access(() -> rocks.getLongProperty("rocksdb.num-entries-imm-mem-tables")), nowNanos);
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         long stamp = closing.writeLock();
         try {
             closed = true;
@@ -148,6 +176,54 @@ final class Database implements Closeable {
         } finally {
             closing.unlockWrite(stamp);
         }
+    }
+
+    private synchronized void change(Access<?> change) {
+        if (writeFailure != null && System.nanoTime() - reopenAtNanos < 0) {
+            throw writeFailure;
+        }
+        try {
+            if (writeFailure != null && !closed) {
+                reopen();
+            }
+            access(change);
+            syncedSequence = rocks.getLatestSequenceNumber();
+            writeFailure = null;
+        } catch (UncheckedIOException problem) {
+            writeFailure = problem;
+            throw problem;
+        }
+    }
+
+    private void reopen() {
+        try {
+            if (!readOnly) {
+                handOverTo(RocksDB.openReadOnly(options, directory.toString()));
+                readOnly = true;
+            }
+            handOverTo(RocksDB.open(options, directory.toString()));
+            readOnly = false;
+        } catch (RocksDBException problem) {
+            throw failure(problem);
+        } finally {
+            reopenAtNanos = System.nanoTime() + REOPEN_PAUSE_NANOS;
+        }
+    }
+
+    private void handOverTo(RocksDB next) throws RocksDBException {
+        if (next.getLatestSequenceNumber() < syncedSequence) {
+            next.close();
+            throw new RocksDBException("its files have lost changes; restart the node");
+        }
+        RocksDB previous = rocks;
+        long stamp = closing.writeLock();
+        rocks = next;
+        closing.unlockWrite(stamp);
+        previous.close();
+    }
+
+    private static UncheckedIOException failure(RocksDBException cause) {
+        return new UncheckedIOException(new IOException("the store's index failed", cause));
     }
 
     private void closeOptions() {
@@ -166,7 +242,7 @@ final class Database implements Closeable {
             }
             return access.run();
         } catch (RocksDBException problem) {
-            throw new UncheckedIOException(new IOException("the store's index failed", problem));
+            throw failure(problem);
         } finally {
             closing.unlockRead(stamp);
         }

@@ -12,7 +12,7 @@ final class DiskSpace {
 
     private final Path directory;
     private final long reservedBytes;
-    private volatile boolean full;
+    private volatile long usableBytes;
     private long unseenBytes;
 
     DiskSpace(Path directory, long reservedBytes) {
@@ -22,7 +22,7 @@ final class DiskSpace {
     }
 
     void refresh() {
-        full = directory.toFile().getUsableSpace() < reservedBytes;
+        usableBytes = directory.toFile().getUsableSpace();
     }
 
     /** The writer's thread only. It looks after every so many bytes, and a job does in between. */
@@ -35,11 +35,20 @@ final class DiskSpace {
     }
 
     boolean isFull() {
-        return full;
+        return !hasRoom(false);
+    }
+
+    /** A copy without which a write cannot be read may take half of the reserve. */
+    boolean hasRoom(boolean completing) {
+        return usableBytes >= (completing ? reservedBytes / 2 : reservedBytes);
     }
 
     void requireRoom() {
-        if (full) {
+        requireRoom(false);
+    }
+
+    void requireRoom(boolean completing) {
+        if (!hasRoom(completing)) {
             throw FULL.because("the disk is full");
         }
     }

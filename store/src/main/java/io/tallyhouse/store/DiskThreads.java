@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Scheduling;
 import java.io.Closeable;
@@ -13,8 +14,10 @@ import java.util.function.Supplier;
 final class DiskThreads implements Closeable {
     private final ByteBudget budget = new ByteBudget();
     private final ExecutorService threads;
+    private final DiskHealth health;
 
-    DiskThreads(String name, int count, Scheduling scheduling) {
+    DiskThreads(String name, int count, Scheduling scheduling, DiskHealth health) {
+        this.health = health;
         threads = Executors.newFixedThreadPool(
                 count,
                 scheduling.threads(
@@ -24,7 +27,7 @@ final class DiskThreads implements Closeable {
     <T> CompletableFuture<T> run(int requestBytes, Supplier<T> task) {
         return budget.admit(requestBytes, () -> {
             try {
-                return CompletableFuture.supplyAsync(task, threads);
+                return CompletableFuture.supplyAsync(() -> watched(task), threads);
             } catch (RejectedExecutionException closed) {
                 return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is stopping"));
             }
@@ -34,5 +37,11 @@ final class DiskThreads implements Closeable {
     @Override
     public void close() {
         threads.close();
+    }
+
+    private <T> T watched(Supplier<T> task) {
+        try (DiskHealth.Io _ = health.begin()) {
+            return task.get();
+        }
     }
 }

@@ -35,10 +35,11 @@ final class Holder {
         resources.register(disk);
         // A commit's look-up must not queue behind a batch of deletes or a page of a feed.
         DiskThreads lookupThreads =
-                resources.register(new DiskThreads("store-lookup", INDEX_THREADS, Scheduling.PROMPT));
+                resources.register(new DiskThreads("store-lookup", INDEX_THREADS, Scheduling.PROMPT, disk.health()));
         DiskThreads indexThreads =
-                resources.register(new DiskThreads("store-index", INDEX_THREADS, Scheduling.PATIENT));
-        DiskThreads fileThreads = resources.register(new DiskThreads("store-files", FILE_THREADS, Scheduling.PROMPT));
+                resources.register(new DiskThreads("store-index", INDEX_THREADS, Scheduling.PATIENT, disk.health()));
+        DiskThreads fileThreads =
+                resources.register(new DiskThreads("store-files", FILE_THREADS, Scheduling.PROMPT, disk.health()));
         resources.register(jobs);
         Refiller refiller =
                 resources.register(new Refiller(disk, coordinator, settings.get(StoreSettings.REPAIR_RATE), meters));
@@ -47,13 +48,13 @@ final class Holder {
         Copies copies = new Copies(disk, meters);
         Acknowledgements acknowledgements = new Acknowledgements(coordinator::partners);
         Holdings holdings = new Holdings(disk, coordinator);
-        RollCall rollCall = new RollCall(disk.index(), coordinator, settings.get(StoreSettings.ABSENCE));
+        RollCall rollCall = new RollCall(disk, coordinator, settings.get(StoreSettings.ABSENCE));
         recovery = new Recovery(disk, coordinator, acceptor, holdings, rollCall);
         RateLimiter movedRows = RateLimiter.create(settings.get(StoreSettings.MOVE_RATE));
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
         arrivals = new Arrivals(disk, coordinator, holdings, repairer);
         pacts = new Pacts(disk, coordinator, holdings, rollCall, repairer);
-        reporter = new Reporter(disk.index(), coordinator, rollCall, recovery, pacts);
+        reporter = new Reporter(disk, coordinator, rollCall, recovery, pacts);
         Requests requests = new Requests(
                 disk,
                 coordinator,
@@ -86,6 +87,7 @@ final class Holder {
         onceCaughtUp("review", arrivals::review);
         keepStanding(rollCall);
         jobs.repeat("space", pause, disk.space()::refresh);
+        jobs.repeat("write", pause, disk.writer()::retryIfFailing);
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
@@ -105,7 +107,7 @@ final class Holder {
     }
 
     boolean isWritable() {
-        return !disk.writer().isFailing();
+        return disk.isWritable();
     }
 
     Map<Integer, Long> completeGroups() {

@@ -89,7 +89,9 @@ final class Overlay {
     /** Syncs the ended lap to the database, together with {@code checkpoint}. */
     void storeEndedLap(Edit checkpoint) {
         database.write(Iterators.concat(
-                Iterators.singletonIterator(checkpoint), laps.ended().all()));
+                Iterators.singletonIterator(checkpoint),
+                new Links(database).next().iterator(),
+                laps.ended().all()));
         laps = new Laps(laps.open(), new Edits(0));
     }
 

@@ -2,6 +2,7 @@ package io.tallyhouse.store;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Location;
@@ -12,15 +13,19 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The log of small objects, in files of bounded size. Only the writer's thread appends, seals and deletes. */
 final class Packs implements Closeable {
     private static final long PACK_BYTES = 64L << 20;
+    private static final long NUMBERS_PER_MS = 1_000_000;
 
     record Use(long pack, long bytes, long liveBytes) {
         long garbageBytes() {
@@ -29,7 +34,7 @@ final class Packs implements Closeable {
     }
 
     private final PackFiles files;
-    private final BallotClock numbers;
+    private final InstantSource clock;
     private final Map<Long, Long> fileBytes = new ConcurrentHashMap<>();
     private final Map<Long, Long> liveBytes = new ConcurrentHashMap<>();
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
@@ -38,9 +43,9 @@ final class Packs implements Closeable {
     private long openBytes;
     private boolean unwritten;
 
-    Packs(PackFiles files, Index index, BallotClock numbers) throws IOException {
+    Packs(PackFiles files, Index index, InstantSource clock) throws IOException {
         this.files = files;
-        this.numbers = numbers;
+        this.clock = clock;
         index.liveBytesByPack().forEach(use -> liveBytes.put(use.getKey(), use.getValue()));
         try (Stream<Path> found = Files.list(Directories.create(files.directory()))) {
             for (Path file : found.toList()) {
@@ -50,6 +55,16 @@ final class Packs implements Closeable {
                 }
             }
         }
+    }
+
+    /** A pack is numbered by the wall clock and chance. A ballot would do, but stays ahead after one wrong clock. */
+    static long startedAtMs(long pack) {
+        return pack / NUMBERS_PER_MS;
+    }
+
+    /** The packs that rows name and the disk lacks, as when the index is older than their compaction. */
+    Set<Long> missing() {
+        return Set.copyOf(Sets.difference(liveBytes.keySet(), fileBytes.keySet()));
     }
 
     Path path(long pack) {
@@ -150,7 +165,7 @@ final class Packs implements Closeable {
     }
 
     private FileChannel create() throws IOException {
-        openPack = numbers.next();
+        openPack = clock.millis() * NUMBERS_PER_MS + ThreadLocalRandom.current().nextLong(NUMBERS_PER_MS);
         Files.createFile(path(openPack));
         fileBytes.put(openPack, 0L);
         Directories.sync(files.directory());

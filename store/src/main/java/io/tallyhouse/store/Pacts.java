@@ -162,6 +162,8 @@ final class Pacts {
     /** Both must miss the absentee, so a node that is cut off keeps nobody out. Three nodes have one pact at a time. */
     private boolean mayBegin(String partner, Report report, String absentee) {
         return report.getStanding() == Standing.CURRENT
+                && !report.getBadDisk()
+                && !disk.health().isBad()
                 && report.getAbsentList().contains(absentee)
                 && involving(own(), partner, absentee).findAny().isEmpty()
                 && involving(report.getPactsList(), self, absentee)

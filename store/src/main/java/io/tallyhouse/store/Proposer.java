@@ -119,7 +119,8 @@ final class Proposer {
     }
 
     private void copy(Change change, Write write, Holders holders) {
-        Staged staged = uploader.stage(change.key(), ObjectStream.whole(change.key(), write, reader::fetch), holders);
+        Staged staged =
+                uploader.stageToComplete(change.key(), ObjectStream.whole(change.key(), write, reader::fetch), holders);
         change.swapCopy(staged).ifPresent(uploader::discard);
     }
 }

@@ -105,7 +105,8 @@ final class Recovery {
         }
         Set<String> without = forgone;
         Witnesses witnesses = without == null
-                ? Witnesses.choose(peers.self(), state, placement, reports)
+                ? Witnesses.choose(
+                        peers.self(), state, placement, Maps.filterValues(reports, report -> !report.getBadDisk()))
                 : Witnesses.allBut(without, peers.self(), state, placement, reports);
         if (witnesses.areComplete()) {
             wait = null;
@@ -125,7 +126,7 @@ final class Recovery {
         if (disk.index().state().getLost()) {
             LOG.warn("The store's disk is known to be empty or old, so nobody can vouch for it");
         } else if (!isCaughtUp()) {
-            resume(holdings.aligned(), _ -> {});
+            resume(holdings.aligned(), Recovery::beUnsure);
             LOG.warn("The store takes the operator's word that its disk has lost nothing");
         }
     }
@@ -175,6 +176,9 @@ final class Recovery {
         resume(placement, state -> {
             List<Pact> pacts = Pacts.inherited(peers.self(), state.getPactsList(), intact, state.getLastSequence());
             state.clearPacts().addAllPacts(pacts);
+            if (forgone != null) {
+                beUnsure(state);
+            }
         });
         LOG.info("The store has caught up with {}", copied.keySet());
     }
@@ -227,6 +231,11 @@ final class Recovery {
                 batch.vote(vote.getBallot(), proposal.build());
             }
         });
+    }
+
+    /** A node that was not heard may return with the last copy of a write, which repair must not take for abandoned. */
+    private static void beUnsure(DiskState.Builder state) {
+        state.setUnsureThrough(state.getLastSequence() + FENCE_MARGIN);
     }
 
     private static void require(boolean ready) {

@@ -23,6 +23,8 @@ import java.util.zip.CRC32C;
 final class RedoFile implements Closeable {
     private static final int PAGE_BYTES = 4 << 10;
     private static final int GROWTH_BYTES = 256 << 10;
+    /** An error that passes must not cost the rest of the log. */
+    private static final int READ_TRIES = 3;
     /** The checksum of the rest, the body's length, the previous id and this one. */
     private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
@@ -32,6 +34,14 @@ final class RedoFile implements Closeable {
     record Position(long offset, long id) {}
 
     record Found(Redo redo, Position end) {}
+
+    static final class UnreadableException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnreadableException(Path path, IOException cause) {
+            super("cannot read " + path + ": " + cause.getMessage(), cause);
+        }
+    }
 
     private final Path path;
     private final Syncer syncer;
@@ -104,7 +114,19 @@ final class RedoFile implements Closeable {
         file.close();
     }
 
-    private ByteBuffer read(long offset, int length) throws IOException {
+    private ByteBuffer read(long offset, int length) throws UnreadableException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return readOnce(offset, length);
+            } catch (IOException problem) {
+                if (tries == READ_TRIES) {
+                    throw new UnreadableException(path, problem);
+                }
+            }
+        }
+    }
+
+    private ByteBuffer readOnce(long offset, int length) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(length);
         while (bytes.hasRemaining()) {
             if (file.read(bytes, offset + bytes.position()) < 0) {

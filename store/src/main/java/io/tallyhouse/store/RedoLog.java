@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a batch durable with one sync, of a record that has its edits and its objects' bytes. Two files take turns:
- * during a lap of one, a checkpoint moves the other's lap to the packs and the database. The database is always as it
- * was at the end of some lap, so a damaged log leaves an old disk and never a mixed one.
+ * during a lap of one, a checkpoint moves the other's lap to the packs and the database. The database is as it was at
+ * the end of some lap, unless {@link IndexCheck} finds a gap, so a damaged log leaves an old disk and never a mixed one.
  */
 final class RedoLog implements Closeable {
     /** More bytes than this in a batch are not worth writing twice, and their pack is synced instead. */
@@ -58,6 +58,8 @@ final class RedoLog implements Closeable {
     private final long lapBytes;
     private final Set<Integer> filesToErase = ConcurrentHashMap.newKeySet();
     private final AtomicLong unsyncedBytes = new AtomicLong();
+    private final Object syncingPacks = new Object();
+    private volatile boolean packSyncFailed;
     private volatile Lap open;
     private volatile @Nullable Lap ended;
 
@@ -75,7 +77,11 @@ final class RedoLog implements Closeable {
         open = new Lap(last.getFile(), last.getPreviousId());
     }
 
-    /** Call first. It repeats edits and runs no logic, so it brings back nothing that was deleted. */
+    /**
+     * Call first. It repeats edits and runs no logic, so it brings back nothing that was deleted.
+     *
+     * @throws RedoFile.UnreadableException having replayed everything before the place that cannot be read
+     */
     void replay() throws IOException {
         for (RedoFile file : files) {
             // A process may have died between a write and its sync.
@@ -84,7 +90,7 @@ final class RedoLog implements Closeable {
         while (true) {
             Lap next = open.next();
             // The other file first: a record here that follows the same one is of a batch that failed.
-            if (ended == null && files.get(next.file).read(next.start).isPresent()) {
+            if (ended == null && hasBegun(next)) {
                 endLap();
             }
             Optional<Found> found = files.get(open.file).read(open.end);
@@ -98,6 +104,29 @@ final class RedoLog implements Closeable {
                     redo,
                     found.get().end());
         }
+    }
+
+    /** Before the writer starts. It leaves the database with everything, and the files with nothing to replay. */
+    void storeAll() throws IOException {
+        checkpoint();
+        if (open.end.offset() > 0) {
+            endLap();
+            checkpoint();
+        }
+    }
+
+    /** Before the writer starts. Records that could not be read must not pass for the next ones at a later start. */
+    void dropUnread() throws IOException {
+        storeAll();
+        for (RedoFile file : files) {
+            file.empty();
+            file.sync();
+        }
+    }
+
+    /** The writer's thread only, before a batch writes to a pack. */
+    void begin() {
+        packSyncFailed = false;
     }
 
     /** The writer's thread only. The extents have been written to their packs, but not synced. */
@@ -117,6 +146,10 @@ final class RedoLog implements Closeable {
             builder.addAllExtents(extents);
         } else {
             syncPacks(extents.stream().map(Extent::getPack).collect(Collectors.toSet()));
+            // The kernel reports a failed write once, to whichever sync comes first.
+            if (packSyncFailed) {
+                throw new IOException("a sync of the packs failed while the batch was being written");
+            }
         }
         Redo redo = builder.build();
         apply(edits, redo, file.write(open.end, redo));
@@ -173,6 +206,18 @@ final class RedoLog implements Closeable {
         resources.close();
     }
 
+    /** If that file cannot be read, it matters only once this one has no further record. */
+    private boolean hasBegun(Lap next) throws IOException {
+        try {
+            return files.get(next.file).read(next.start).isPresent();
+        } catch (RedoFile.UnreadableException unreadable) {
+            if (files.get(open.file).read(open.end).isEmpty()) {
+                throw unreadable;
+            }
+            return false;
+        }
+    }
+
     private boolean isLapFull() {
         return open.end.offset() >= lapBytes || overlay.openKeys() >= lapBytes / HEAP_BYTES_PER_KEY;
     }
@@ -194,13 +239,16 @@ final class RedoLog implements Closeable {
     }
 
     private void syncPacks(Set<Long> numbers) throws IOException {
-        try {
-            packs.sync(numbers);
-        } catch (IOException problem) {
-            // The two laps may share a pack.
-            open.packsInDoubt = true;
-            Optional.ofNullable(ended).ifPresent(lap -> lap.packsInDoubt = true);
-            throw problem;
+        synchronized (syncingPacks) {
+            try {
+                packs.sync(numbers);
+            } catch (IOException problem) {
+                packSyncFailed = true;
+                // The two laps may share a pack.
+                open.packsInDoubt = true;
+                Optional.ofNullable(ended).ifPresent(lap -> lap.packsInDoubt = true);
+                throw problem;
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -65,14 +66,12 @@ final class ReplicatedStore implements ObjectStore {
 
     @Override
     public List<Optional<StoredObject>> statAll(List<String> keys) {
-        Iterator<Optional<Write>> writes = checker.safelyStored(
-                        keys.stream().filter(ReplicatedStore::isKey).toList())
-                .iterator();
-        List<Optional<StoredObject>> objects = new ArrayList<>(keys.size());
-        for (String key : keys) {
-            objects.add(isKey(key) ? writes.next().map(write -> describe(key, write)) : Optional.empty());
-        }
-        return objects;
+        return lookUp(keys, checker::safelyStored);
+    }
+
+    @Override
+    public List<Optional<StoredObject>> findAll(List<String> keys) {
+        return lookUp(keys, checker::decided);
     }
 
     @Override
@@ -134,6 +133,18 @@ final class ReplicatedStore implements ObjectStore {
         } catch (RequestException failure) {
             throw unknown("deleting", failure);
         }
+    }
+
+    private static List<Optional<StoredObject>> lookUp(
+            List<String> keys, Function<List<String>, List<Optional<Write>>> check) {
+        Iterator<Optional<Write>> writes = check.apply(
+                        keys.stream().filter(ReplicatedStore::isKey).toList())
+                .iterator();
+        List<Optional<StoredObject>> objects = new ArrayList<>(keys.size());
+        for (String key : keys) {
+            objects.add(isKey(key) ? writes.next().map(write -> describe(key, write)) : Optional.empty());
+        }
+        return objects;
     }
 
     private void requireExists(StoredObject object) {

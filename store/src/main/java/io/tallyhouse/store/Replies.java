@@ -100,6 +100,10 @@ final class Replies {
         return failures.get(node) instanceof RequestException refusal && refusal.failure() == kind;
     }
 
+    boolean anyFailedWith(Failure kind) {
+        return failures.keySet().stream().anyMatch(node -> failedWith(node, kind));
+    }
+
     RequestException shortfall() {
         Stream<String> reasons = Stream.concat(
                 failures.entrySet().stream()

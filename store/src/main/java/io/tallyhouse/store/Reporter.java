@@ -2,6 +2,7 @@ package io.tallyhouse.store;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.store.format.DiskState;
@@ -24,6 +25,7 @@ final class Reporter {
 
     private final long run = ThreadLocalRandom.current().nextLong();
     private final Index index;
+    private final DiskHealth health;
     private final Coordinator coordinator;
     private final RollCall rollCall;
     private final Recovery recovery;
@@ -31,8 +33,9 @@ final class Reporter {
     private final String self;
     private volatile Stop stop = Stop.getDefaultInstance();
 
-    Reporter(Index index, Coordinator coordinator, RollCall rollCall, Recovery recovery, Pacts pacts) {
-        this.index = index;
+    Reporter(Disk disk, Coordinator coordinator, RollCall rollCall, Recovery recovery, Pacts pacts) {
+        this.index = disk.index();
+        this.health = disk.health();
         this.coordinator = coordinator;
         this.rollCall = rollCall;
         this.recovery = recovery;
@@ -49,6 +52,7 @@ final class Reporter {
         Report.Builder report = Report.newBuilder()
                 .setRun(run)
                 .setStanding(RollCall.standingOf(state))
+                .setBadDisk(health.isBad())
                 .setBlankId(state.getBlankId())
                 .setCursor(state.getCursorsOrDefault(caller, 0))
                 .addAllAbsent(absent)
@@ -87,7 +91,8 @@ final class Reporter {
             Stop theirs = report.getStop().toBuilder()
                     .clearSilent()
                     .addAllSilent(Iterables.filter(
-                            report.getStop().getSilentList(), node -> !node.equals(self) && !reports.containsKey(node)))
+                            report.getStop().getSilentList(),
+                            node -> !node.equals(self) && (!reports.containsKey(node) || rollCall.hasBadDisk(node))))
                     .build();
             if (Stream.concat(theirs.getSilentList().stream(), theirs.getLostList().stream())
                     .anyMatch(other -> !other.equals(partner) && placement.sharesAGroup(self, partner, other))) {
@@ -118,8 +123,9 @@ final class Reporter {
         }
         recovery.waiting()
                 .filter(wait -> wait.sinceNanos() - longAgoNanos < 0)
-                .ifPresent(wait -> found.addAllSilent(
-                                wait.silent().stream().filter(gone).toList())
+                .ifPresent(wait -> found.addAllSilent(wait.silent().stream()
+                                .filter(gone.or(rollCall::hasBadDisk))
+                                .toList())
                         .addAllLost(wait.lost())
                         .setUnproven(!index.state().getLost()));
         return found.getSilentCount() + found.getLostCount() == 0 ? Stop.getDefaultInstance() : found.build();

@@ -169,7 +169,7 @@ record Requests(
 
     private Response append(Append append) {
         disk.space().refresh();
-        disk.space().requireRoom();
+        disk.space().requireRoom(append.getCompleting());
         Blocks.requireIntact(append.getKey(), append.getFirstBlock(), append.getBlocks());
         try {
             disk.files().append(append, file -> disk.writer().commit(batch -> batch.setLoose(file, true)));

@@ -56,15 +56,15 @@ final class RollCall {
         }
     }
 
-    private final Index index;
+    private final Disk disk;
     private final Coordinator coordinator;
     private final long absenceNanos;
     private final Map<String, Partner> partners = new HashMap<>();
     /** Answers grow old by the clock, but a partner is silent only for as long as this node was asking. */
     private final WakingTime waking = new WakingTime(LONGEST_GAP, System.nanoTime());
 
-    RollCall(Index index, Coordinator coordinator, Duration absence) {
-        this.index = index;
+    RollCall(Disk disk, Coordinator coordinator, Duration absence) {
+        this.disk = disk;
         this.coordinator = coordinator;
         this.absenceNanos = absence.toNanos();
     }
@@ -82,8 +82,10 @@ final class RollCall {
     }
 
     void callAll() {
-        DiskState state = index.state();
-        Request request = Request.newBuilder().setRollCall(standingOf(state)).build();
+        DiskState state = disk.index().state();
+        Request request = disk.health().isBad()
+                ? question()
+                : Request.newBuilder().setRollCall(standingOf(state)).build();
         for (String node : takeDue(state)) {
             long askedNanos = System.nanoTime();
             var _ = coordinator.peers().call(node, request).whenComplete((response, failure) -> {
@@ -119,7 +121,7 @@ final class RollCall {
         return Maps.transformValues(answers(), Answer::report);
     }
 
-    /** The partners that have lost data, or have been silent or recovering for too long. */
+    /** The partners that have lost data, or have been silent, recovering or without a working disk for too long. */
     synchronized Set<String> absent() {
         return Set.copyOf(Maps.filterValues(partners, partner -> partner.absent).keySet());
     }
@@ -140,6 +142,11 @@ final class RollCall {
         Partner partner = partners.get(node);
         return partner != null
                 && waking.at(System.nanoTime()) - partner.heardWakingNanos >= Math.max(MEMORY_NANOS, least.toNanos());
+    }
+
+    /** Whether the node answers, but says that its disk hangs or fails. */
+    boolean hasBadDisk(String node) {
+        return reports().getOrDefault(node, Report.getDefaultInstance()).getBadDisk();
     }
 
     synchronized boolean hasAnsweredSince(String node, long nanos) {
@@ -178,7 +185,7 @@ final class RollCall {
         partner.answer = answer;
         partner.heardWakingNanos = waking.at(answer.heardNanos());
         Standing standing = answer.report().getStanding();
-        if (standing == Standing.CURRENT) {
+        if (standing == Standing.CURRENT && !answer.report().getBadDisk()) {
             partner.heardCurrent(partner.heardWakingNanos);
         } else if (answer.askedNanos() - partner.currentNanos > 0) {
             partner.absent |= standing == Standing.LOST;

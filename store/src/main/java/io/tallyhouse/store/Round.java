@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +67,7 @@ final class Round {
     /** The second step, which waits for the promises. */
     void propose() {
         awaitPromises();
-        long deletedBy = promises.answers().values().stream()
-                .mapToLong(Response::getDeletedBy)
-                .reduce(0, Math::max);
+        long deletedBy = highest(Response::getDeletedBy);
         for (int position = 0; position < changes.size(); position++) {
             Tally tally = promised(promises.answers(), position);
             if (!tally.isOfQuorum()) {
@@ -120,6 +119,10 @@ final class Round {
         }
     }
 
+    private long highest(ToLongFunction<Response> ofPromise) {
+        return promises.answers().values().stream().mapToLong(ofPromise).reduce(0, Math::max);
+    }
+
     private Request.Builder request() {
         return Request.newBuilder().setEpoch(holders.epoch());
     }
@@ -133,10 +136,16 @@ final class Round {
     }
 
     private void plan(Change change, Tally heard) {
+        // The vote to be repaired is with a holder that has not been heard, and may be for the last copy.
+        if (change.isRepair() && heard.latest().getBallot() == 0 && !heard.isOfAll()) {
+            change.finish(Optional.empty());
+            return;
+        }
         boolean lost = heard.isOfAll() && heard.write().isPresent() && !heard.hasCopy();
         // A write that only one voted for never existed, and the others are a majority that may decide without it.
         // Repair drops it, because its writer may have died so long ago that nothing would collect it any more.
         boolean abandoned = (lost || change.isRepair())
+                && heard.latest().getBallot() > highest(Response::getUnsureThrough)
                 && heard.write().isPresent()
                 && heard.withoutLatestWrite().isOfQuorum();
         Tally tally = abandoned ? heard.withoutLatestWrite() : heard;
@@ -150,7 +159,7 @@ final class Round {
         next.ifPresent(proposal::setWrite);
         Optional<Staged> bytes = next.flatMap(change::bytesOf);
         if (bytes.isPresent()) {
-            proposal.setPayload(bytes.get().payload());
+            proposal.setPayload(bytes.get().payload()).setCompleting(!change.isCreate());
             payloads.add(bytes.get());
         } else if (tally.isDecided() || (lost && !abandoned)) {
             proposal.setBytesMayFollow(true);

@@ -34,7 +34,7 @@ final class Scrubber {
 
     void scrubIfDue() throws IOException {
         while (!Thread.currentThread().isInterrupted()
-                && clock.millis() - disk.index().state().getScrubEndedAtMs() >= interval.toMillis()) {
+                && Periods.isOver(interval, disk.index().state().getScrubEndedAtMs(), clock.millis())) {
             List<Map.Entry<String, Row>> rows =
                     disk.index().rows("", disk.index().state().getScrubbedThrough(), ROWS_PER_STEP);
             if (rows.isEmpty()) {

@@ -16,12 +16,16 @@ enum Section {
     FEED('f'),
     /** The one {@code Tenures}. */
     GROUPS('g'),
+    /** Number: nothing. What {@link Links} keeps, to show that the database has every checkpoint. */
+    LINKS('k'),
     /** File number: nothing. A file that no row names, because it is being uploaded or is yet to be deleted. */
     LOOSE_FILES('l'),
     /** Pack number and offset: the key whose bytes lie there. */
     PACKED('p'),
     /** Key: its {@code Row}. */
     ROWS('r'),
+    /** The one empty row, there from when a gap is found until the other sections agree with the rows again. */
+    SUSPECT('s'),
     /** Sequence number: the {@code FeedEntry} of a tombstone. */
     TOMBSTONES('t'),
     /** Pack number: how many of its bytes rows name. */

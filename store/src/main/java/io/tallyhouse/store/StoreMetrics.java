@@ -26,7 +26,7 @@ final class StoreMetrics {
         gauge("store.objects", Tags.empty(), () -> index.state().getObjects());
         gauge("store.object.bytes", Tags.empty(), () -> index.state().getObjectBytes());
         gauge("store.disk.full", Tags.empty(), () -> disk.space().isFull() ? 1 : 0);
-        gauge("store.disk.failing", Tags.empty(), () -> disk.writer().isFailing() ? 1 : 0);
+        gauge("store.disk.failing", Tags.empty(), () -> disk.isWritable() ? 0 : 1);
         gauge(
                 FlushWatch.GAUGE,
                 Tags.of("of", "index"),

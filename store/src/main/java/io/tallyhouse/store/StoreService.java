@@ -57,7 +57,7 @@ public final class StoreService implements AutoCloseable {
         return holder == null || holder.isCaughtUp();
     }
 
-    /** False while this node's writes fail. */
+    /** False while this node's disk fails or hangs. */
     public boolean isWritable() {
         return holder == null || holder.isWritable();
     }

@@ -25,15 +25,17 @@ final class Transfer {
     private final Peers peers;
     private final String key;
     private final Holders holders;
+    private final boolean completing;
     private final long upload = ThreadLocalRandom.current().nextLong();
     private final Map<String, CompletableFuture<Response>> lastCalls = new HashMap<>();
     private final Set<String> receivers;
     private final List<Replies> window = new ArrayList<>();
 
-    Transfer(Peers peers, String key, Holders holders) {
+    Transfer(Peers peers, String key, Holders holders, boolean completing) {
         this.peers = peers;
         this.key = key;
         this.holders = holders;
+        this.completing = completing;
         this.receivers = new HashSet<>(holders.all());
         receivers.forEach(
                 node -> lastCalls.put(node, CompletableFuture.completedFuture(Response.getDefaultInstance())));
@@ -69,6 +71,7 @@ final class Transfer {
                         .setKey(key)
                         .setFirstBlock(firstBlock)
                         .setBlocks(Blocks.frame(key, firstBlock, chunk))
+                        .setCompleting(completing)
                         .setLast(last))
                 .build();
         Replies replies = new Replies();

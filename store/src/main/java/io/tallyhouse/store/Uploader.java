@@ -39,12 +39,21 @@ final class Uploader {
     }
 
     Staged stage(String key, InputStream content, Holders holders) {
+        return stage(key, content, holders, false);
+    }
+
+    /** For the bytes of a write that too few have voted for. */
+    Staged stageToComplete(String key, InputStream content, Holders holders) {
+        return stage(key, content, holders, true);
+    }
+
+    private Staged stage(String key, InputStream content, Holders holders, boolean completing) {
         byte[] first = readChunk(content);
         if (first.length <= PACKED_BYTES) {
             return stageInline(key, first);
         }
         Sums sums = new Sums();
-        Transfer transfer = new Transfer(peers, key, holders);
+        Transfer transfer = new Transfer(peers, key, holders, completing);
         try {
             long size = transfer.send(sums.add(first), () -> sums.add(readChunk(content)));
             return new Staged(describe(size, sums), transfer.payload(), transfer.deliveries());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.ByteStreams;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,9 +17,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskUseTest extends ThreeNodeTest {
     @Test
@@ -56,6 +60,60 @@ class DiskUseTest extends ThreeNodeTest {
         eventually(() -> assertThat(cluster.dataBytes("a")).isEqualTo(99 * Blocks.framedSize(SMALL)));
         assertThat(readOwnCopy("a", objects.getLast()))
                 .isEqualTo(contentOf(objects.getLast().key()));
+    }
+
+    @Test
+    void aStartWithAFastClockPutsOffNeitherErasureNorTheScrub() throws IOException {
+        cluster.clockErrors.put("a", Duration.ofDays(30));
+        eventually(
+                () -> assertThat(cluster.metric("a", "store.scrub.age.seconds")).isLessThan(3_600));
+        List<StoredObject> objects = new ArrayList<>(putMany("a", "early/", 10));
+        cluster.clockErrors.clear();
+        objects.addAll(putMany("b", "late/", 10));
+        cluster.awaitRepaired();
+
+        deleteAll("a", List.of(objects.getFirst(), objects.getLast()));
+
+        for (String node : cluster.holders) {
+            cluster.restartWith(node, StoreSettings.ERASE, 1);
+            eventually(() -> assertThat(cluster.dataBytes(node)).isEqualTo(18 * Blocks.framedSize(SMALL)));
+        }
+        eventually(
+                () -> assertThat(cluster.metric("a", "store.scrub.age.seconds")).isPositive());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, LARGE})
+    void aFullNodeAndOneCopyServeReadsWhileTheThirdIsDead(int size) throws IOException {
+        cluster.restartWith("c", StoreSettings.RESERVED_BYTES, Long.MAX_VALUE);
+        StoredObject object = cluster.put("a", "k", bytes(1, size));
+        eventually(() -> assertThat(cluster.metric("c", "store.copies.wanted")).isEqualTo(1));
+
+        cluster.stop("b");
+
+        assertThat(cluster.via("c")
+                        .readWhole(new SizedVersion("k", object.writeId(), size))
+                        .toByteArray())
+                .isEqualTo(bytes(1, size));
+        assertFails(
+                Failure.UNAVAILABLE, "too few intact copies", () -> impatient().stat("k"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, LARGE})
+    void soTheyDoIfTheFullNodeHadYetToHearOfTheObject(int size) throws IOException {
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "k", bytes(1, size));
+        cluster.stop("b");
+
+        cluster.restartWith(
+                "c",
+                StoreSettings.RESERVED_BYTES,
+                cluster.directory("c").toFile().getUsableSpace() * 7 / 5);
+
+        assertThat(cluster.metric("c", "store.disk.full")).isEqualTo(1);
+        assertThat(cluster.read("a", object)).isEqualTo(bytes(1, size));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,7 +33,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +182,41 @@ class PowerLossTest {
     }
 
     @Test
+    void aLogThatCannotBeReadLeavesAnOldDiskIfPartnersHaveTheRest() throws IOException {
+        open(image);
+        vote(List.of(put("a", 1_000)));
+        Map<String, Proposal> old = acknowledged;
+        vote(List.of(put("unreadable", 1_000)));
+        disk.close();
+        Files.delete(DiskMark.fileFor(directory()));
+        Path log = directory().resolve("redo/0");
+        byte[] whole = Files.readAllBytes(log);
+        int unreadable = new String(whole, ISO_8859_1).indexOf("unreadable");
+        // The replay syncs first, and then its reads beyond this point fail.
+        Syncer cutting = (path, file) -> {
+            if (path.equals(log) && file.size() == whole.length) {
+                file.truncate(unreadable);
+            }
+        };
+        assertThatThrownBy(() -> open(cutting)).hasMessageContaining("cannot read");
+        Files.write(log, whole);
+
+        Coordinator withPartner = Coordinator.create(
+                new InProcessNetwork().join("a"),
+                Placement.following(new TestMap(List.of("a", "b"), List.of(List.of("a", "b")))),
+                SETTINGS,
+                InstantSource.system());
+        disk = Disk.open(directory(), withPartner, SETTINGS, cutting);
+
+        assertThat(contents()).isEqualTo(old);
+        assertThat(disk.index().state().getLost()).isTrue();
+        disk.close();
+        open(image);
+        assertThat(contents()).isEqualTo(old);
+        assertThat(disk.index().state().getLost()).isTrue();
+    }
+
+    @Test
     void bytesThatAFailedSyncDroppedAreWrittenAgainBeforeTheLogLetsGoOfThem() throws IOException {
         List<Path> failed = new ArrayList<>();
         open((path, file) -> {
@@ -197,6 +235,71 @@ class PowerLossTest {
         compactor().eraseLogIfDue();
 
         assertThat(contents()).isEqualTo(acknowledged).hasSize(2);
+    }
+
+    @Test
+    void aLargeBatchIsNotAcknowledgedIfAnotherSyncHeardOfItsLostBytes() {
+        AtomicBoolean failNext = new AtomicBoolean();
+        open((path, _) -> {
+            if (path.getParent().endsWith("packs") && failNext.getAndSet(false)) {
+                throw new IOException("the test's disk fails");
+            }
+        });
+        vote(List.of(put("a", 60_000)));
+        vote(List.of(put("b", 1_000)));
+
+        assertThatThrownBy(() -> disk.writer().commit(batch -> {
+                    List.of(put("c", 200_000), put("d", 200_000))
+                            .forEach(vote -> batch.vote(coordinator.ballots().next(), vote));
+                    failNext.set(true);
+                    assertThatThrownBy(disk.log()::checkpoint).hasMessageContaining("fails");
+                }))
+                .hasMessageContaining("cannot write");
+        assertThat(contents()).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void compactionKeepsTheOnlyCopyOfAnObjectThatItCouldNotRead() throws IOException {
+        open(image);
+        vote(List.of(put("deleted", 5_000), put("kept", 1_000)));
+        vote(List.of(Proposal.newBuilder().setKey("deleted").build()));
+        Path pack = MoreFiles.listFiles(directory().resolve("packs")).getFirst();
+        Path away = Files.move(pack, root.resolve("away"));
+        // It opens, and every read of it fails.
+        Files.createDirectory(pack);
+
+        compactor().compactAll();
+        Files.move(away, pack, REPLACE_EXISTING);
+        compactor().compactAll();
+
+        assertThat(contents()).isEqualTo(acknowledged);
+        assertThat(pack).doesNotExist();
+    }
+
+    @Test
+    void anIndexOfAnEarlierFormatIsHeldAgainstItsCountOfRows() throws IOException {
+        open(image);
+        vote(List.of(put("gone", 1_000), put("kept", 1_000)));
+        compactor().eraseLogIfDue();
+        disk.close();
+        try (Database database = new Database(directory().resolve("index"))) {
+            database.write(Stream.concat(
+                            database.scan(Section.LINKS.key(), Section.LINKS.end(), 9).stream()
+                                    .map(Database.Edit::key),
+                            Stream.of(Section.ROWS.key("gone")))
+                    .map(key -> new Database.Edit(key, null))
+                    .iterator());
+        }
+
+        open(image);
+        assertThat(disk.index().state().getLost()).isTrue();
+        assertThat(contents()).containsOnlyKeys("kept");
+
+        disk.writer().commit(batch -> batch.state().setRecovering(false).setLost(false));
+        disk.close();
+        open(image);
+        assertThat(disk.index().state().getRecovering()).isFalse();
+        assertThat(contents()).containsOnlyKeys("kept");
     }
 
     @Test

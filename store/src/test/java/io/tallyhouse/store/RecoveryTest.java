@@ -186,17 +186,18 @@ class RecoveryTest extends ThreeNodeTest {
         assertThat(cluster.via("c").stat("k")).contains(object);
     }
 
-    @Test
-    void opensADirectoryOfTheFirstFormatAndRaisesIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void opensADirectoryOfAnEarlierFormatAndRaisesIt(int version) throws IOException {
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
         cluster.awaitRepaired();
         cluster.stop("b");
-        Path format = Files.writeString(cluster.directory("b").resolve("FORMAT"), "tallyhouse-store 1\n");
+        Path format = Files.writeString(cluster.directory("b").resolve("FORMAT"), "tallyhouse-store " + version + "\n");
 
         cluster.start("b");
 
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
-        assertThat(format).hasContent("tallyhouse-store 2");
+        assertThat(format).hasContent("tallyhouse-store 3");
     }
 
     @Test

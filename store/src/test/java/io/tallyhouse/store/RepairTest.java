@@ -143,6 +143,21 @@ class RepairTest extends ThreeNodeTest {
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, LARGE));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200_000, LARGE})
+    void copiesThatAreDamagedInNeighbouringBlocksAreReadAndMended(int size) throws IOException {
+        StoredObject object = cluster.put("a", "k", bytes(1, size));
+        cluster.awaitRepaired();
+        flipByte("a", 10);
+        flipByte("b", 70_000);
+        flipByte("c", 140_000);
+
+        assertThat(cluster.read("a", object)).isEqualTo(bytes(1, size));
+
+        cluster.awaitRepaired();
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, size));
+    }
+
     @Test
     void aCheckCountsNoCopyThatIsKnownToBeDamaged() throws IOException {
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));

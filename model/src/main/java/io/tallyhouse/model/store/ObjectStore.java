@@ -59,12 +59,21 @@ public interface ObjectStore {
         return statAll(List.of(key)).getFirst();
     }
 
+    /** The same for a reader, which needs one copy and so does not wait for a second to be made. */
+    default List<Optional<StoredObject>> findAll(List<String> keys) {
+        return statAll(keys);
+    }
+
+    default Optional<StoredObject> find(String key) {
+        return findAll(List.of(key)).getFirst();
+    }
+
     /** Checksummed bytes of exactly this write, from any copy; {@code NOT_FOUND} if it has been deleted. */
     InputStream read(StoredObject object, long offset, long length);
 
     /** All the bytes of one write, in memory; {@code NOT_FOUND} unless the key holds that write, with that size. */
     default ByteString readWhole(SizedVersion version) {
-        StoredObject object = stat(version.key())
+        StoredObject object = find(version.key())
                 .filter(found -> found.writeId() == version.writeId() && found.size() == version.size())
                 .orElseThrow(() -> Failure.NOT_FOUND.because("the store does not have " + version.key()));
         try (InputStream content = read(object, 0, object.size())) {

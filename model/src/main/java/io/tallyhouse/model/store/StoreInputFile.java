@@ -22,7 +22,7 @@ public final class StoreInputFile implements InputFile {
     StoreInputFile(ObjectStore store, String key) {
         this.store = store;
         this.key = key;
-        this.found = Suppliers.memoize(() -> store.stat(key));
+        this.found = Suppliers.memoize(() -> store.find(key));
     }
 
     public StoreInputFile(ObjectStore store, StoredObject object) {

@@ -63,7 +63,7 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
         }
         return path.startsWith(RenderedObjects.DIRECTORY)
                 ? rendered.resolve(call.grant().table(), path)
-                : store.stat(call.key()).map(FoundObject::stored);
+                : store.find(call.key()).map(FoundObject::stored);
     }
 
     /** The first piece is read before the reply begins, so that most failures can still be told by status. */

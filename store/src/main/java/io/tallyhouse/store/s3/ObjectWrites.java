@@ -90,7 +90,7 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
                 || (ifNoneMatch != null && !ifNoneMatch.equals("*"))) {
             throw S3Error.NOT_IMPLEMENTED.because("objects are written once; the only condition is If-None-Match: *");
         }
-        if (ifNoneMatch != null && store.stat(call.key()).isPresent()) {
+        if (ifNoneMatch != null && store.find(call.key()).isPresent()) {
             throw S3Error.PRECONDITION_FAILED.because("the key exists");
         }
     }

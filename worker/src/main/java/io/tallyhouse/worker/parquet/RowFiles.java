@@ -81,7 +81,7 @@ public final class RowFiles {
             return List.of();
         }
         List<Optional<StoredObject>> objects =
-                store.statAll(files.stream().map(this::key).toList());
+                store.findAll(files.stream().map(this::key).toList());
         return IntStream.range(0, files.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(HEADS_AT_ONCE, index -> open(files.get(index), objects.get(index))))
