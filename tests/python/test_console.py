@@ -1,5 +1,6 @@
 import os
 import signal
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
@@ -15,6 +16,7 @@ from cluster import Cluster
 from tenants import NAMESPACE, SCHEMA, Tenant
 
 HOSTILE = "<img src=x onerror=alert(1)>\"'&amp;/?#%2F+ é"
+DOUBLE_PRESS_SECONDS = 0.5
 ENDLESS = "SELECT sum(hash(range)) FROM range(1000000000000)"
 
 
@@ -414,3 +416,154 @@ def test_p99_covers_all_nodes_and_ignores_one_that_restarted(browser: Browser, c
         after,
     )
     assert points == [{"atMs": 1, "rate": 750, "p99Ms": 20}]
+
+
+def editor_text(console: Browser) -> str:
+    return str(console.script("return document.querySelector('textarea').value"))
+
+
+def test_a_resent_statement_is_shown_as_the_earlier_run(console: Browser, tenant: Tenant) -> None:
+    table = f"{NAMESPACE}.{tenant.create_table().name}"
+    console.press("SQL")
+    lose_replies(console, "/queries")
+    run(console, f"INSERT INTO {table} (id) VALUES (1)")
+    console.sees("may or may not", ".outcome [role=alert]")
+    console.driver.refresh()
+    console.press("Run")
+    console.sees("1 row changed", "[role=status]")
+    console.sees("did not start another", ".outcome")
+
+    time.sleep(DOUBLE_PRESS_SECONDS)
+    console.press("Run")
+    console.until(lambda: len(submitted(tenant)) == 2 and "did not start" not in console.texts(".outcome")[0])
+
+
+def test_query_never_names_another_namespaces_table(console: Browser, tenant: Tenant) -> None:
+    for levels in ["a.b"], ["a"], ["a", "b"]:
+        tenant.call("POST", "namespaces", json={"namespace": levels})
+    for namespace in "a.b", "a%1Fb":
+        tenant.call("POST", f"namespaces/{namespace}/tables", json={"name": "t", "schema": SCHEMA})
+
+    console.driver.get(f"{tenant.url}/#sql?namespace=a.b&table=t")
+    console.sees("SQL cannot name", ".editor")
+    assert editor_text(console) == ""
+    console.driver.get(f"{tenant.url}/#sql?namespace=a%1Fb&table=t")
+    console.until(lambda: '"a"."b"."t"' in editor_text(console))
+    console.press("Run")
+    console.sees("0 rows", "[role=status]")
+
+
+def test_a_running_statement_is_not_started_again_after_a_visit_elsewhere(console: Browser, tenant: Tenant) -> None:
+    console.press("SQL")
+    run(console, ENDLESS)
+    console.sees("running", "[role=status]")
+    console.sees(ENDLESS, "td code")
+    console.press("Tables")
+    console.press("SQL")
+    console.press("Run")
+    console.press("Cancel")
+    console.sees("cancelled", "[role=status]")
+
+    assert submitted(tenant) == [ENDLESS]
+
+
+def test_two_quick_presses_run_a_quick_statement_once(console: Browser, tenant: Tenant) -> None:
+    console.press("SQL")
+    console.script("const now = performance.now(); performance.now = () => now")
+    run(console, "SELECT 1")
+    console.sees("1 row", "[role=status]")
+    console.press("Run")
+    run(console, "SELECT 1 UNION SELECT 2")
+    console.sees("2 rows", "[role=status]")
+
+    assert submitted(tenant) == ["SELECT 1 UNION SELECT 2", "SELECT 1"]
+
+
+def test_the_next_to_sign_in_sees_none_of_the_last_ones_names(console: Browser, tenant: Tenant) -> None:
+    name = tenant.create_table().name
+    console.press(NAMESPACE)
+    console.press(name)
+    console.press("Query")
+    console.press("Sign out")
+    console.sees("Client secret", ".sign-in")
+    assert name not in console.driver.current_url
+    console.press("Operator")
+    console.type("[name=token]", tenant.cluster.admin_token)
+    console.press("Sign in")
+    console.sees("Operator", ".who")
+
+    console.driver.back()
+    console.until(lambda: name not in console.driver.current_url)
+
+
+def test_unsaved_sql_outlasts_a_reload_and_open(console: Browser) -> None:
+    console.press("SQL")
+    run(console, "SELECT 1")
+    console.sees("1 row", "[role=status]")
+    console.type("textarea", "SELECT 'unsaved'")
+    console.driver.refresh()
+    console.sees("1 row", "[role=status]")
+    assert editor_text(console) == "SELECT 'unsaved'"
+
+    console.press("Open")
+    console.press("Replace it")
+    assert editor_text(console) == "SELECT 1"
+
+
+def test_only_the_query_that_was_opened_last_fills_the_editor(console: Browser, tenant: Tenant) -> None:
+    slow, _ = (tenant.call("POST", "queries", json={"sql": f"SELECT {each}"})["query-id"] for each in (1, 2))
+    console.press("SQL")
+    console.script(
+        """const [slow] = arguments, real = window.fetch, gate = new Promise((open) => (window.letGo = open));
+           window.fetch = async (url, request) => {
+             const reply = await real(url, request);
+             if (!url.includes(slow)) return reply;
+             const text = await reply.text();
+             await gate;
+             setTimeout(() => (window.delivered = true), 100);
+             return { status: reply.status, headers: reply.headers, text: async () => text };
+           };""",
+        slow,
+    )
+    console.press("Open", "tbody tr:last-child")
+    console.press("Open", "tbody tr:first-child")
+    console.until(lambda: editor_text(console) == "SELECT 2")
+    console.script("window.letGo()")
+    console.until(lambda: console.script("return window.delivered"))
+
+    assert editor_text(console) == "SELECT 2"
+
+
+def test_back_leaves_a_new_secret_on_screen(console: Browser) -> None:
+    console.press("Credentials")
+    console.press("New credential")
+    console.type("[name=credential]", "kept")
+    console.press("Create")
+    console.sees("The secret of kept", "dialog")
+    console.script("addEventListener('hashchange', () => (window.wentBack = true)); history.back()")
+    console.until(lambda: console.script("return window.wentBack"))
+
+    assert "The secret of kept" in "".join(console.texts("dialog"))
+    console.press("Done")
+    console.sees("Tables", "h1")
+
+
+def test_negative_zero_keeps_its_sign(console: Browser) -> None:
+    console.press("SQL")
+    run(console, "SELECT '-0.0'::DOUBLE")
+    console.sees("1 row", "[role=status]")
+    assert console.until(lambda: console.rows(".outcome")) == [["-0.0"]]
+
+
+def test_a_limit_beyond_a_doubles_digits_is_saved_and_shown_exactly(browser: Browser, tenant: Tenant) -> None:
+    as_operator(browser, tenant.cluster)
+    browser.sees("Operator", ".who")
+    browser.driver.get(f"{tenant.url}/#tenants?tenant={tenant.name}")
+    browser.press("Edit limits")
+    browser.type("[name=reads]", "9999999999999999")
+    browser.press("Save")
+    browser.until(lambda: browser.sees_row("reads")[3] == "9,999,999,999,999,999/s")
+
+    browser.press("Edit limits")
+    browser.sees("Limits of", "dialog")
+    assert browser.script("return document.querySelector('[name=reads]').value") == "9999999999999999"

@@ -18,14 +18,20 @@ export function path(literals, ...values) {
 export const tenantPath = (rest) => path`/v1/${session().tenant}` + rest;
 export const get = (route, query) => call("GET", route, { query });
 
+const unsettledKey = (method, route, body) => `${method} ${route} ${JSON.stringify(body)}`;
+
+/** Whether calling this would resend a change whose outcome the tab never learned. */
+export const isUnsettled = (method, route, { body }) =>
+  sessionStorage.getItem(unsettledKey(method, route, body)) !== null;
+
 /**
  * Resends what was refused for now or has an unknown outcome. The request key makes that safe. A change keeps its key
  * until an answer settles it, so asking for it again, even after a reload, is a resend too.
  */
 export async function call(method, route, { query = {}, body, token = session().token } = {}) {
   const request = { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) };
-  const unsettled = `${method} ${route} ${request.body}`;
-  let mayHaveApplied = sessionStorage.getItem(unsettled) !== null;
+  const unsettled = unsettledKey(method, route, body);
+  let mayHaveApplied = isUnsettled(method, route, { body });
   if (method !== "GET") {
     request.headers["Idempotency-Key"] = sessionStorage.getItem(unsettled) ?? newKey();
     sessionStorage.setItem(unsettled, request.headers["Idempotency-Key"]);
@@ -89,10 +95,12 @@ function refusal({ status, text }, mayHaveApplied) {
   return new Error(mayHaveApplied ? `The change may or may not have been made: ${cause}` : cause);
 }
 
-/** A long that a double would round keeps its digits. */
+/** A long that a double would round keeps its digits, and a negative zero its sign. */
 function parse(text) {
   const exact = (_, value, context) =>
-    Number.isInteger(value) && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value;
+    (Number.isInteger(value) && !Number.isSafeInteger(value)) || Object.is(value, -0)
+      ? JSON.rawJSON(context.source)
+      : value;
   return text ? JSON.parse(text, exact) : null;
 }
 

@@ -4,7 +4,9 @@ const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const unlessMissing = (format) => (value) => (value === undefined || value === null ? NONE : format(value));
 
 export const count = unlessMissing((value) => whole.format(value.rawJSON ?? value));
-export const rate = unlessMissing((value) => (value < 100 ? rough.format(Number(value.toFixed(1))) : count(value)));
+export const rate = unlessMissing((value) =>
+  (value.rawJSON ?? value) < 100 ? rough.format(Number(value.toFixed(1))) : count(value),
+);
 
 export const bytes = unlessMissing((value) => {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];

@@ -1,6 +1,7 @@
 import { renewTokenIfDue } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { credentialsPage } from "./credentials.js";
+import { dialogsClosed } from "./dialogs.js";
 import { address, h, show } from "./dom.js";
 import { openQueriesPage } from "./queries.js";
 import { session, signOut } from "./session.js";
@@ -34,6 +35,7 @@ function render() {
     show(document.body, signInPage(render));
     return;
   }
+  claimHistoryEntry();
   const pages = session().tenant ? TENANT_PAGES : OPERATOR_PAGES;
   const titles = [...pages.keys()];
   const [name, query] = location.hash.slice(1).split("?");
@@ -42,6 +44,18 @@ function render() {
   document.title = `${title} · Tallyhouse`;
   show(document.body, h("div.shell", sidebar(titles, title), h("main.stack", page)));
   document.querySelector("[autofocus]")?.focus();
+}
+
+/** An address holds names, so one that somebody else visited in this tab is dropped. */
+function claimHistoryEntry() {
+  const owner = session().tenant ?? "";
+  const isAnothers = (history.state?.owner ?? owner) !== owner;
+  history.replaceState({ owner }, "", isAnothers ? location.pathname : location.href);
+}
+
+function leave() {
+  history.replaceState(null, "", location.pathname);
+  signOut();
 }
 
 function sidebar(titles, current) {
@@ -56,7 +70,7 @@ function sidebar(titles, current) {
       "div.who",
       h("small", tenant ? "Tenant" : "Operator"),
       h("strong", tenant ?? location.host),
-      button("Sign out", signOut),
+      button("Sign out", leave),
     ),
   );
 }
@@ -73,7 +87,10 @@ function ignoreRepeat(event) {
 
 addEventListener("click", ignoreRepeat, { capture: true });
 addEventListener("keydown", ignoreRepeat, { capture: true });
-addEventListener("hashchange", render);
+// A dialog may hold a secret that cannot be shown again.
+addEventListener("hashchange", () => dialogsClosed().then(render));
+// A page from the browser's back-forward cache may be of an earlier sign-in.
+addEventListener("pageshow", (event) => event.persisted && render());
 // A failed renewal is tried again, and an expired token leads back to the sign-in page.
 setInterval(() => renewTokenIfDue().catch(console.warn), 10_000);
 render();

@@ -1,47 +1,53 @@
-import { call, get, path, tenantPath } from "./api.js";
+import { call, get, isUnsettled, path, tenantPath } from "./api.js";
 import { address, h } from "./dom.js";
-import { LEVEL_SEPARATOR } from "./format.js";
+import { sqlEditor } from "./editor.js";
+import { time } from "./format.js";
 import { listing, slot } from "./loading.js";
 import { queryColumns } from "./queries.js";
 import { queryView } from "./query.js";
 import { button, card, column, empty, grid, heading, problem } from "./widgets.js";
 
-const DRAFT = "draft";
+const DOUBLE_PRESS_MS = 500;
+
+const routeOf = (id) => tenantPath(path`/queries/${id}`);
+/** Where the tab keeps the id of a statement until it has seen it end. */
+const runningKey = (sql) => `running ${sql}`;
 
 /** An address can fill the editor with a SELECT or show a query, but never runs one. */
 export function sqlPage({ namespace, table, query }, signal) {
-  const editor = h("textarea", {
-    "aria-label": "SQL statement",
-    placeholder: "SELECT * FROM namespace.table LIMIT 100",
-    spellcheck: "false",
-    autofocus: true,
-    oninput: () => {
-      sessionStorage.setItem(DRAFT, editor.value);
+  const editor = sqlEditor({
+    onEdit: () => {
       retry?.remove();
+      lastPress = undefined;
     },
-    onkeydown: (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && runButton.click(),
+    onRun: () => runButton.click(),
   });
-  editor.value = table ? selectFrom(namespace, table) : (sessionStorage.getItem(DRAFT) ?? "");
   const outcome = slot(async () => empty("Results appear here."));
   const recent = slot();
   let retry;
-  let running;
+  let lastPress;
+  let latest;
 
   const follow = ({ "query-id": id, sql }) => {
-    const mine = { sql };
-    running = mine;
+    const key = runningKey(sql);
+    sessionStorage.setItem(key, sessionStorage.getItem(key) ?? id);
     if (!signal.aborted) {
-      history.replaceState(null, "", address("sql", { query: id }));
+      history.replaceState(history.state, "", address("sql", { query: id }));
     }
-    return queryView(tenantPath(path`/queries/${id}`), () => {
-      running = running === mine ? undefined : running;
+    return queryView(routeOf(id), () => {
+      if (sessionStorage.getItem(key) === id) {
+        sessionStorage.removeItem(key);
+      }
       listRecent();
     });
   };
   const reopen = async (id) => {
-    running = undefined;
-    const opened = await get(tenantPath(path`/queries/${id}`));
-    editor.value = opened.sql ?? "";
+    latest = id;
+    const opened = await get(routeOf(id));
+    if (latest !== id || signal.aborted) {
+      return null;
+    }
+    editor.offer(opened.sql ?? "");
     return follow(opened);
   };
   const listRecent = () => {
@@ -50,41 +56,62 @@ export function sqlPage({ namespace, table, query }, signal) {
     recent.load(async () => listing((page) => get(tenantPath("/queries"), { ...page, pageSize: 10 }), render));
   };
   const submit = async (sql) => {
-    const onScreen = editor.value;
+    const onScreen = editor.text();
+    const request = ["POST", tenantPath("/queries"), { body: { sql } }];
     try {
-      return follow({ ...(await call("POST", tenantPath("/queries"), { body: { sql } })), sql });
+      const running = await stillRunning(sql);
+      const isEarlier = running !== undefined || isUnsettled(...request);
+      const started = running ?? (await call(...request));
+      editor.submitted(sql);
+      listRecent();
+      return [isEarlier && earlierRun(started), follow({ ...started, sql })];
     } catch (error) {
+      lastPress = undefined;
       retry = button("Try again", () => run(sql));
-      return h("div.failed", problem(error), editor.value === onScreen && retry);
+      return h("div.failed", problem(error), editor.text() === onScreen && retry);
     }
   };
   const run = async (sql) => {
-    // Pressing again while the statement is being sent, or still runs, asks for nothing new.
-    if (runButton.disabled || sql === running?.sql) {
+    const isDoublePress = lastPress?.sql === sql && performance.now() - lastPress.atMs < DOUBLE_PRESS_MS;
+    if (runButton.disabled || isDoublePress) {
       return;
     }
-    running = undefined;
-    sessionStorage.setItem(DRAFT, editor.value);
+    lastPress = { sql, atMs: performance.now() };
+    latest = undefined;
     runButton.disabled = true;
     await outcome.load(() => submit(sql));
     runButton.disabled = false;
   };
-  const chosenText = () => editor.value.slice(editor.selectionStart, editor.selectionEnd) || editor.value;
-  const runButton = button("Run", () => run(chosenText()), "primary");
+  const runButton = button("Run", () => run(editor.chosenText()), "primary");
 
+  if (table) {
+    editor.offerSelect(namespace ?? "", table);
+  }
   if (query) {
     outcome.load(() => reopen(query));
   }
   listRecent();
+  const hint = "Ctrl+Enter runs the statement, or the selected text";
   return [
     heading("SQL", "One statement at a time. It goes on running if you leave."),
-    h("section.card.editor", editor, h("footer", "Ctrl+Enter runs the statement, or the selected text", runButton)),
+    h("section.card.editor", editor.parts, h("footer", hint, runButton)),
     h("section.card.outcome", outcome),
     card("Recent queries", recent),
   ];
 }
 
-function selectFrom(namespace = "", table) {
-  const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
-  return `SELECT *\nFROM ${quoted(namespace.replaceAll(LEVEL_SEPARATOR, "."))}.${quoted(table)}\nLIMIT 100`;
+/** The query with this text that the tab has shown, if it has not ended. */
+async function stillRunning(sql) {
+  const id = sessionStorage.getItem(runningKey(sql));
+  const open = id === null ? [] : (await get(tenantPath("/queries"), { open: true })).queries;
+  const running = open.find((query) => query["query-id"] === id);
+  if (!running) {
+    sessionStorage.removeItem(runningKey(sql));
+  }
+  return running;
+}
+
+function earlierRun(query) {
+  const when = time(query["submitted-at-ms"]);
+  return h("header", `You had already sent this statement, so Run did not start another. This is the run of ${when}.`);
 }

@@ -1,7 +1,7 @@
 import { call, get, path } from "./api.js";
 import { ask } from "./dialogs.js";
 import { h, show } from "./dom.js";
-import { count, rate } from "./format.js";
+import { count, literal, rate } from "./format.js";
 import { listing, live, slot } from "./loading.js";
 import { amount, Readings, unitOf, usageView } from "./usage.js";
 import { badge, button, card, column, field, grid, heading, link, numeric, searchBox } from "./widgets.js";
@@ -77,8 +77,15 @@ export function tenantPage({ tenant }, signal) {
 
 async function editLimits(tenant, route) {
   const { limits, set } = await get(route);
+  const before = (name) => (name in set ? literal(set[name]) : "");
   const input = (name) =>
-    h("input", { name, type: "number", min: 1, value: set[name], placeholder: name in set ? "default" : limits[name] });
+    h("input", {
+      name,
+      inputmode: "numeric",
+      pattern: "[1-9][0-9]*",
+      value: before(name),
+      placeholder: name in set ? "default" : literal(limits[name]),
+    });
   const fields = Object.keys(limits).map((name) => field(name + unitOf(name), input(name)));
   ask(
     `Limits of ${tenant}`,
@@ -86,8 +93,12 @@ async function editLimits(tenant, route) {
     "Save",
     (values) => {
       // Only what was edited is sent, so another operator's change to the rest stays.
-      const edited = Object.entries(values).filter(([name, text]) => Number(text) !== (set[name] ?? 0));
-      return call("POST", route, { body: Object.fromEntries(edited.map(([name, text]) => [name, Number(text)])) });
+      const edited = Object.entries(values).filter(([name, text]) => text !== before(name));
+      return call("POST", route, { body: Object.fromEntries(edited.map(([name, text]) => [name, exactNumber(text)])) });
     },
   );
+}
+
+function exactNumber(digits) {
+  return Number.isSafeInteger(Number(digits)) ? Number(digits) : JSON.rawJSON(digits);
 }

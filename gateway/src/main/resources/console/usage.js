@@ -1,6 +1,6 @@
 import { get, tenantPath } from "./api.js";
 import { h } from "./dom.js";
-import { bytes, count, rate, time } from "./format.js";
+import { bytes, count, literal, rate, time } from "./format.js";
 import { live } from "./loading.js";
 import { card, code, column, figures, grid, heading, numeric } from "./widgets.js";
 
@@ -47,8 +47,10 @@ export function usageView(route, signal) {
     const perSecond = readings.add(usage);
     const now = (name) => (LEVELS.has(name) ? usage.used[name] : perSecond(({ used }) => used[name]));
     const rows = Object.entries(usage.limits).map(([name, limit]) => ({ name, limit, now: now(name) }));
-    const meter = ({ name, limit, now }) =>
-      now !== undefined && h("meter", { max: limit, value: now, high: limit * 0.8, optimum: 0, "aria-label": name });
+    const meter = ({ name, limit, now }) => {
+      const max = Number(literal(limit));
+      return now !== undefined && h("meter", { max, value: now, high: max * 0.8, optimum: 0, "aria-label": name });
+    };
     const columns = [
       column("Limit", ({ name }) => name),
       column("", meter),
