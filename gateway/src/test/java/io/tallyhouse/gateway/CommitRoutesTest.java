@@ -2,6 +2,7 @@ package io.tallyhouse.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -24,7 +25,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -138,7 +138,10 @@ class CommitRoutesTest extends GatewayTestBase {
         String body = table.body("append", table.file("a", ""), ",'schema-id':0");
         keyed.post(table.path() + "/commits", body).ok();
         table.append("b");
-        changeSchema(Types.NestedField.optional(3, "added", Types.LongType.get()));
+        changeSchema(
+                Types.NestedField.optional(1, "id", Types.LongType.get()),
+                Types.NestedField.optional(2, "name", Types.StringType.get()),
+                Types.NestedField.optional(3, "added", Types.LongType.get()));
         table.get("/head").ok();
         acme.rename("t", "u").ok();
         gateway.store()
@@ -179,6 +182,25 @@ class CommitRoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void aListingsFilterKeepsItsColumnWhenTheNamePassesToAnother() {
+        String counts =
+                ",'value-counts':{'keys':[1,2],'values':[5,5]},'null-value-counts':{'keys':[1,2],'values':[5,0]}";
+        table.commit(table.body("append", table.file("a", counts) + "," + table.file("b", counts), ""))
+                .ok();
+        String filter = "filter=" + encode("{'type':'is-null','term':'id'}");
+        JsonNode first = table.get("/files?pageSize=1&" + filter).ok();
+        changeSchema(
+                Types.NestedField.optional(1, "name", Types.LongType.get()),
+                Types.NestedField.optional(2, "id", Types.StringType.get()));
+        JsonNode second = table.get("/files?" + filter + "&pageToken="
+                        + first.get("next-page-token").asText())
+                .ok();
+
+        assertThat(table.names(List.of(first, second))).containsExactlyInAnyOrder("a", "b");
+        assertThat(table.files(filter)).isEmpty();
+    }
+
+    @Test
     void sixtyFourWritersOfOneTableAllLand() throws Exception {
         List<Callable<Long>> writers = IntStream.range(0, 64)
                 .<Callable<Long>>mapToObj(i -> () -> table.append("f" + i))
@@ -204,16 +226,13 @@ class CommitRoutesTest extends GatewayTestBase {
     }
 
     /** As another node would, so that this one's cached layout goes stale. */
-    private void changeSchema(Types.NestedField added) {
+    private void changeSchema(Types.NestedField... columns) {
         TableLayout layout = gateway.backend().catalog().tables().layout(table.id(), 0);
-        Schema schema = new Schema(
-                1,
-                Stream.concat(layout.schema().columns().stream(), Stream.of(added))
-                        .toList());
+        Schema schema = new Schema(1, columns);
         Definition.Builder next = layout.definition().toBuilder()
                 .setCurrentSchemaId(1)
                 .addSchemaIds(1)
-                .setLastColumnId(added.fieldId());
+                .setLastColumnId(schema.highestFieldId());
         gateway.backend()
                 .catalog()
                 .commits()

@@ -21,7 +21,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
@@ -33,16 +32,17 @@ import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random native and engine commits, loads and expiry. What Iceberg reads must be what a plain model holds. */
 class MixedHistoryTest {
-    private record State(Map<String, Long> sequenceByPath, boolean append) {}
+    private record State(Map<String, Long> sequenceByPath, boolean append, int parent) {}
 
     private final Lake lake = new Lake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "40"));
-    private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), false)));
+    private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), false, 0)));
     private final Map<String, ContentFile<?>> files = new HashMap<>();
     private Random random;
 
@@ -81,6 +81,7 @@ class MixedHistoryTest {
         int kind = data.isEmpty() ? random.nextInt(2) : random.nextInt(12);
         DataFile old = data.isEmpty() ? null : data.get(random.nextInt(data.size()));
         DataFile fresh = lake.dataFile(table, id);
+        int parent = states.size() - 1;
         switch (kind) {
             case 0, 2, 3, 4 -> lake.commit(table, Operation.APPEND, List.of(add(live, fresh, id)), List.of());
             case 1, 5 ->
@@ -111,6 +112,7 @@ class MixedHistoryTest {
                 long target = Math.max(1, id - 1 - random.nextInt(10));
                 lake.catalog.commits().restore(table, target, List.of());
                 live = new TreeMap<>(states.get((int) target).sequenceByPath());
+                parent = isShownAsRollback(live.keySet()) ? (int) target : parent;
             }
             default -> {
                 Table engine = lake.engine(table);
@@ -123,7 +125,16 @@ class MixedHistoryTest {
         if (kind == 7 || kind == 8 || kind == 1 || kind == 5 || kind == 9) {
             forgetDeletesThatTheEngineDropped(live);
         }
-        states.add(new State(live, kind <= 5));
+        states.add(new State(live, kind <= 5, parent));
+    }
+
+    /** It changes the delete files, and keeps a data file that a running job could be rewriting. */
+    private boolean isShownAsRollback(Set<String> restored) {
+        Set<String> before = states.getLast().sequenceByPath().keySet();
+        return Sets.symmetricDifference(before, restored).stream()
+                        .map(files::get)
+                        .anyMatch(DeleteFile.class::isInstance)
+                && Sets.intersection(before, restored).stream().map(files::get).anyMatch(DataFile.class::isInstance);
     }
 
     private RewriteFiles rewrite() {
@@ -166,12 +177,17 @@ class MixedHistoryTest {
                         .containsExactlyInAnyOrderElementsOf(onlyIn(id - 1, id));
             }
         }
-        assertThat(Lake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(oldest.snapshotId())))
-                .containsExactlyInAnyOrderElementsOf(IntStream.range((int) oldest.sequenceNumber() + 1, states.size())
-                        .filter(id -> states.get(id).append())
-                        .boxed()
-                        .flatMap(id -> onlyIn(id, id - 1).stream())
-                        .toList());
+        int from = states.size() - 1;
+        List<String> appended = new ArrayList<>();
+        for (;
+                states.get(from).parent() >= oldest.sequenceNumber();
+                from = states.get(from).parent()) {
+            appended.addAll(states.get(from).append() ? onlyIn(from, from - 1) : Set.of());
+        }
+        Snapshot start = SnapshotUtil.oldestAncestor(engine);
+        assertThat(start.sequenceNumber()).isEqualTo(from);
+        assertThat(Lake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(start.snapshotId())))
+                .containsExactlyInAnyOrderElementsOf(appended);
     }
 
     private static Map<String, Long> read(Table engine, Snapshot snapshot) {

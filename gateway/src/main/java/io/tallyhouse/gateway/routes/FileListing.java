@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -25,6 +26,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -43,24 +45,39 @@ public record FileListing(Tables tables, Paging paging) {
      * @param snapshot asked only for the first page; empty means the head
      */
     Response page(Request request, String listing, TableRef table, Supplier<OptionalLong> snapshot) {
-        String scope = Paging.scope(request, listing);
+        // The suffix tells these tokens from an earlier release's, which had no schema id.
+        String scope = Paging.scope(request, listing + "/2");
         FileScan.Builder scan = filtered(request).setLimit(Paging.pageSize(request, MAX_PAGE_FILES));
-        paging.position(request, scope)
-                .map(bytes -> TablePosition.decode(bytes).within(table))
-                .ifPresentOrElse(
-                        position -> scan.setSnapshotId(position.snapshotId()).setPageToken(position.shardToken()),
-                        () -> snapshot.get().ifPresent(scan::setSnapshotId));
+        Optional<TablePosition> position = paging.position(request, scope)
+                .map(bytes -> TablePosition.decode(bytes).within(table));
+        if (position.isPresent()) {
+            ByteString place = position.get().place();
+            scan.setSnapshotId(position.get().snapshotId()).setPageToken(place.substring(Integer.BYTES));
+            if (!scan.hasFilterSchemaId()) {
+                scan.setFilterSchemaId(place.asReadOnlyByteBuffer().getInt());
+            }
+        } else {
+            snapshot.get().ifPresent(scan::setSnapshotId);
+        }
+        boolean choosesSchema = !scan.getFilterJson().isEmpty() && !scan.hasFilterSchemaId();
+        if (choosesSchema) {
+            long snapshotId = scan.hasSnapshotId() ? scan.getSnapshotId() : Long.MAX_VALUE;
+            scan.setFilterSchemaId(layoutOf(table, snapshotId).schema().schemaId());
+        }
         EncodedFilePage page = tables.encodedFiles(table, scan.build());
         // Read after the files, so that it knows the spec of each.
-        TableLayout now =
-                tables.layout(table.id(), tables.head(TableRef.byId(table.id())).getDefinitionVersion());
-        TableLayout layout = Definitions.isFromBeforeRedefinition(now.definition(), page.getSnapshotId())
-                ? asItWas(table.id(), now, page.getSnapshotId())
-                : now;
+        TableLayout layout = layoutOf(TableRef.byId(table.id()), page.getSnapshotId());
+        if (choosesSchema && layout.schema().schemaId() != scan.getFilterSchemaId()) {
+            // The caller reads the filter by the reply's schema, which is not the one that chose these files.
+            scan.setSnapshotId(page.getSnapshotId())
+                    .setFilterSchemaId(layout.schema().schemaId());
+            page = tables.encodedFiles(table, scan.build());
+        }
+        ByteString place =
+                ByteString.copyFrom(Ints.toByteArray(scan.getFilterSchemaId())).concat(page.getNextPageToken());
         String nextToken = page.getNextPageToken().isEmpty()
                 ? ""
-                : paging.token(
-                        scope, new TablePosition(table.id(), page.getSnapshotId(), page.getNextPageToken()).encode());
+                : paging.token(scope, new TablePosition(table.id(), page.getSnapshotId(), place).encode());
         return request.header("Accept")
                         .filter(types -> types.contains(FilePages.MEDIA_TYPE))
                         .isPresent()
@@ -77,6 +94,13 @@ public record FileListing(Tables tables, Paging paging) {
         FileScan.Builder scan = FileScan.newBuilder().setFilterJson(filter);
         request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
         return scan;
+    }
+
+    private TableLayout layoutOf(TableRef table, long snapshotId) {
+        TableLayout now = tables.layout(table.id(), tables.head(table).getDefinitionVersion());
+        return Definitions.isFromBeforeRedefinition(now.definition(), snapshotId)
+                ? asItWas(table.id(), now, snapshotId)
+                : now;
     }
 
     private TableLayout asItWas(TableId table, TableLayout now, long snapshotId) {

@@ -11,9 +11,9 @@ import java.util.UUID;
  * Where a listing of a table's files or snapshots resumes.
  *
  * @param snapshotId the snapshot being listed, or the last one listed
- * @param shardToken the shard's own place in a scan
+ * @param place in a listing of files, the id of its filter's schema and then the shard's own token
  */
-record TablePosition(TableId table, long snapshotId, ByteString shardToken) {
+record TablePosition(TableId table, long snapshotId, ByteString place) {
     private static final int FIXED_BYTES = 3 * Long.BYTES;
 
     static TablePosition decode(byte[] encoded) {
@@ -24,11 +24,11 @@ record TablePosition(TableId table, long snapshotId, ByteString shardToken) {
     }
 
     byte[] encode() {
-        return ByteBuffer.allocate(FIXED_BYTES + shardToken.size())
+        return ByteBuffer.allocate(FIXED_BYTES + place.size())
                 .putLong(table.uuid().getMostSignificantBits())
                 .putLong(table.uuid().getLeastSignificantBits())
                 .putLong(snapshotId)
-                .put(shardToken.asReadOnlyByteBuffer())
+                .put(place.asReadOnlyByteBuffer())
                 .array();
     }
 

@@ -1,32 +1,20 @@
 package io.tallyhouse.iceberg.commit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.hash.Hashing;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
+import io.tallyhouse.iceberg.metadata.WriterKeys;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.Summaries;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Takes from an engine's snapshot all but its files. Its timestamp is dropped, since its clock is not to be trusted. */
 final class SnapshotDrafts {
-    /** The summary keys that, with their values, tell one streaming writer from another: Flink's and Spark's. */
-    private static final List<String> WRITER_KEYS =
-            List.of("flink.job-id", "flink.operator-id", "spark.sql.streaming.queryId");
-
-    /** Kafka Connect names the writer in the key itself. */
-    private static final String CONNECT_OFFSETS = "kafka.connect.offsets.";
-
     /** Summary keys that the catalog computes, or that count manifests which we do not keep. */
     private static final Set<String> DROPPED_KEYS = Sets.union(
             Summaries.of(Snapshot.getDefaultInstance()).keySet(),
@@ -42,7 +30,7 @@ final class SnapshotDrafts {
         return SnapshotDraft.newBuilder()
                 .setOperation(operation(snapshot))
                 .setAlias(alias(snapshot))
-                .setWriterId(writerId(summary))
+                .setWriterId(WriterKeys.writerId(summary))
                 .putAllSummary(Maps.filterKeys(summary, key -> !DROPPED_KEYS.contains(key)));
     }
 
@@ -68,17 +56,5 @@ final class SnapshotDrafts {
                             .formatted(snapshot.snapshotId(), SnapshotIds.MIN_ALIAS));
         }
         return snapshot.snapshotId();
-    }
-
-    private static String writerId(Map<String, String> summary) {
-        String identity = Stream.concat(
-                        WRITER_KEYS.stream().filter(summary::containsKey).map(key -> key + "=" + summary.get(key)),
-                        summary.keySet().stream()
-                                .filter(key -> key.startsWith(CONNECT_OFFSETS))
-                                .sorted())
-                .collect(Collectors.joining(" "));
-        return identity.isEmpty()
-                ? ""
-                : Hashing.murmur3_128().hashString(identity, UTF_8).toString();
     }
 }

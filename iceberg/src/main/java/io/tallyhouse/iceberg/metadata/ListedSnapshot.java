@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.metadata;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
@@ -15,11 +16,17 @@ import org.jspecify.annotations.Nullable;
  * A snapshot as Iceberg lists it, encoded once.
  *
  * @param id ours, and Iceberg's sequence number
- * @param fields its JSON from a leading comma on, without the ids, which a stand-in changes
+ * @param fields its JSON from a leading comma on, without the ids, which the {@link Ancestry} may change
  */
 public record ListedSnapshot(
-        long id, long shownId, @Nullable Long shownParentId, long timestampMs, int schemaId, SerializedString fields) {
-    private static final int OVERHEAD_BYTES = 160;
+        long id,
+        long shownId,
+        @Nullable Long shownParentId,
+        long timestampMs,
+        int schemaId,
+        Lineage lineage,
+        SerializedString fields) {
+    private static final int OVERHEAD_BYTES = 192;
 
     public static ListedSnapshot of(TableId table, Snapshot snapshot, int edition) {
         return of(table, snapshot, PromisedNames.list(snapshot.getId(), edition));
@@ -45,11 +52,31 @@ public record ListedSnapshot(
                 SnapshotIds.shownParent(snapshot),
                 snapshot.getTimestampMs(),
                 snapshot.getSchemaId(),
-                new SerializedString("," + object.substring(1, object.length() - 1)));
+                Lineage.of(snapshot),
+                fieldsOf(object));
     }
 
     ListedSnapshot withIds(long newShownId, long newParentId) {
-        return new ListedSnapshot(id, newShownId, newParentId, timestampMs, schemaId, fields);
+        return new ListedSnapshot(id, newShownId, newParentId, timestampMs, schemaId, lineage, fields);
+    }
+
+    ListedSnapshot withParent(long newParentId) {
+        return withIds(shownId, newParentId);
+    }
+
+    /** A streaming writer must not take a commit that a restore has undone for its last. */
+    ListedSnapshot undone() {
+        if (!lineage.hasWriterMarker()) {
+            return this;
+        }
+        JsonNode object = JsonUtil.parse("{" + fields.getValue().substring(1) + "}", node -> node);
+        object.required("summary").properties().removeIf(property -> WriterKeys.isOne(property.getKey()));
+        return new ListedSnapshot(
+                id, shownId, shownParentId, timestampMs, schemaId, lineage, fieldsOf(object.toString()));
+    }
+
+    private static SerializedString fieldsOf(String object) {
+        return new SerializedString("," + object.substring(1, object.length() - 1));
     }
 
     /** The text is kept both as characters and as UTF-8. */

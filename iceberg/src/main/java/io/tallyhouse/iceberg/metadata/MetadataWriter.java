@@ -8,12 +8,14 @@ import io.tallyhouse.model.catalog.RefRetention;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
@@ -22,17 +24,17 @@ import org.apache.iceberg.util.JsonUtil;
 /** Writes a table's metadata JSON from pieces that are already encoded, which Iceberg's own writer cannot do. */
 record MetadataWriter(Listing listing, JsonGenerator json) {
     void write() throws IOException {
-        write(Iterables.concat(
-                listing.tagged(), StandIns.before(listing.table(), listing.line(), listing.writerMarkers())));
+        write(Ancestry.of(listing));
     }
 
     /** The logs stay whole, since a client fetches the other snapshots when it needs them, but not the logs again. */
     void writeOnlyReferenced() throws IOException {
-        write(Stream.concat(Stream.of(SnapshotRef.MAIN_BRANCH), listing.definition().getTagsMap().keySet().stream())
+        Set<Long> referenced = Stream.concat(
+                        Stream.of(SnapshotRef.MAIN_BRANCH), listing.definition().getTagsMap().keySet().stream())
                 .flatMap(name -> listing.ref(name).stream())
-                .distinct()
-                .sorted(Comparator.comparingLong(ListedSnapshot::id))
-                .toList());
+                .map(ListedSnapshot::shownId)
+                .collect(Collectors.toSet());
+        write(Iterables.filter(Ancestry.of(listing), snapshot -> referenced.contains(snapshot.shownId())));
     }
 
     private void write(Iterable<ListedSnapshot> snapshots) throws IOException {
@@ -120,9 +122,16 @@ record MetadataWriter(Listing listing, JsonGenerator json) {
                 .toList();
     }
 
+    /** A commit's snapshots share a time, and Iceberg's time travel takes the first of equals. */
+    private Collection<ListedSnapshot> lastOfEachTime() {
+        Map<Long, ListedSnapshot> byTime = new LinkedHashMap<>();
+        listing.line().forEach(snapshot -> byTime.put(snapshot.timestampMs(), snapshot));
+        return byTime.values();
+    }
+
     private void writeLogs() throws IOException {
         json.writeArrayFieldStart("snapshot-log");
-        for (ListedSnapshot snapshot : listing.line()) {
+        for (ListedSnapshot snapshot : lastOfEachTime()) {
             json.writeStartObject();
             json.writeNumberField("timestamp-ms", snapshot.timestampMs());
             json.writeNumberField("snapshot-id", snapshot.shownId());

@@ -18,8 +18,13 @@ public final class SnapshotIds {
         return shown(snapshot.getId(), snapshot.getAlias());
     }
 
+    /** Our id of the snapshot before it, or zero. */
+    static long parent(Snapshot snapshot) {
+        return snapshot.getId() - snapshot.getSkippedIds() - 1;
+    }
+
     public static @Nullable Long shownParent(Snapshot snapshot) {
-        long parentId = snapshot.getId() - snapshot.getSkippedIds() - 1;
+        long parentId = parent(snapshot);
         return parentId == 0 || snapshot.getView().getReplacesTable()
                 ? null
                 : shown(parentId, snapshot.getParentAlias());

@@ -9,27 +9,24 @@ import java.util.List;
 
 /**
  * Shows the last commits of streaming writers after they have expired. A recovering writer walks parents until it
- * finds its marker, so each is hung below the oldest retained snapshot, as a snapshot that changes and holds nothing.
+ * finds its marker, so each is hung below the oldest listed ancestor, as a snapshot that changes and holds nothing.
  *
  * <p>History has a gap there, and no client may walk across it unaware. So a stand-in has an id that no scan or commit
- * can have started from, that id changes when the gap grows, and the oldest stand-in's parent does not exist.
+ * can have started from, that id changes when the gap grows, and the oldest stand-in's parent does not exist. Nor is it
+ * older than the snapshot above it, or a search by time would take the history for whole.
  */
 final class StandIns {
     private StandIns() {}
 
-    /** The line with the stand-ins before it. */
-    static List<ListedSnapshot> before(TableId table, List<ListedSnapshot> line, List<Snapshot> markers) {
-        if (line.isEmpty() || line.getFirst().shownParentId() == null) {
-            return line;
-        }
-        ListedSnapshot oldest = line.getFirst();
+    /** The stand-ins for the markers from before a snapshot whose parent is not listed, and then that snapshot. */
+    static List<ListedSnapshot> below(TableId table, ListedSnapshot oldest, List<Snapshot> markers) {
         List<ListedSnapshot> shown = new ArrayList<>();
         long parentId = id(table, 0, oldest.id());
         for (Snapshot marker : markers) {
             if (marker.getId() < oldest.id()) {
                 Snapshot empty = Snapshot.newBuilder()
                         .setId(marker.getId())
-                        .setTimestampMs(marker.getTimestampMs())
+                        .setTimestampMs(oldest.timestampMs())
                         .setOperation(Operation.REPLACE)
                         .setSchemaId(oldest.schemaId())
                         .putAllSummary(marker.getSummaryMap())
@@ -41,11 +38,7 @@ final class StandIns {
                 parentId = id;
             }
         }
-        if (shown.isEmpty()) {
-            return line;
-        }
-        shown.add(oldest.withIds(oldest.shownId(), parentId));
-        shown.addAll(line.subList(1, line.size()));
+        shown.add(shown.isEmpty() && !oldest.lineage().needsListedParent() ? oldest : oldest.withParent(parentId));
         return shown;
     }
 

@@ -2,7 +2,9 @@ package io.tallyhouse.iceberg.plan;
 
 import com.google.common.collect.Lists;
 import io.tallyhouse.data.pruning.Filter;
-import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
@@ -12,34 +14,76 @@ import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.types.Types.NestedField;
 
-/** Adapts a client's filter to the catalog, which knows columns by their present names and exact case. */
+/**
+ * Adapts a client's filter to the catalog, which knows columns by their present names and exact case. A request does
+ * not tell which schema its names are from: Spark sends the present ones and a snapshot's own alike. So a name prunes
+ * only if it means the same in each schema that the whole filter fits.
+ */
 final class ScanFilters {
-    private ScanFilters() {}
+    private final Expression filter;
+    private final boolean caseSensitive;
+    private final List<Schema> fitting = new ArrayList<>();
 
-    /** Refuses a filter that does not fit the schema that the scan reads in. */
-    static void check(Expression filter, Function<String, NestedField> columns, Schema read) {
-        Filter.of(read, forPruning(filter, columns, read));
+    /** Refuses a filter that fits none of the schemas, with the reason for the first. */
+    ScanFilters(Expression filter, boolean caseSensitive, List<Schema> candidates) {
+        this.filter = Expressions.rewriteNot(filter);
+        this.caseSensitive = caseSensitive;
+        List<RuntimeException> misfits = new ArrayList<>();
+        for (Schema schema : candidates) {
+            try {
+                Filter.of(schema, rename(this.filter, List.of(schema), schema));
+                fitting.add(schema);
+            } catch (RuntimeException misfit) {
+                misfits.add(misfit);
+            }
+        }
+        if (fitting.isEmpty()) {
+            throw misfits.getFirst();
+        }
     }
 
     /** Keeps every file that the filter could match. */
-    static Expression forPruning(Expression filter, Function<String, NestedField> columns, Schema current) {
-        return rename(Expressions.rewriteNot(filter), columns, current);
+    Expression forPruning(Schema current) {
+        return rename(filter, fitting, current);
     }
 
-    private static Expression rename(Expression filter, Function<String, NestedField> columns, Schema current) {
-        return switch (filter) {
+    /** Of every column that the name could mean. */
+    List<Integer> fieldIds(String name) {
+        return meanings(name, fitting).stream()
+                .map(NestedField::fieldId)
+                .distinct()
+                .toList();
+    }
+
+    private List<NestedField> meanings(String name, List<Schema> schemas) {
+        List<NestedField> columns = schemas.stream()
+                .map(schema -> caseSensitive ? schema.findField(name) : schema.caseInsensitiveFindField(name))
+                .filter(Objects::nonNull)
+                .toList();
+        if (columns.isEmpty()) {
+            throw new IllegalArgumentException("no column " + name);
+        }
+        return columns;
+    }
+
+    private Expression rename(Expression part, List<Schema> schemas, Schema current) {
+        return switch (part) {
             case And and ->
-                Expressions.and(rename(and.left(), columns, current), rename(and.right(), columns, current));
-            case Or or -> Expressions.or(rename(or.left(), columns, current), rename(or.right(), columns, current));
+                Expressions.and(rename(and.left(), schemas, current), rename(and.right(), schemas, current));
+            case Or or -> Expressions.or(rename(or.left(), schemas, current), rename(or.right(), schemas, current));
             case UnboundPredicate<?> predicate ->
-                rename(predicate, columns.apply(predicate.ref().name()), current);
-            default -> filter;
+                rename(predicate, meanings(predicate.ref().name(), schemas), current);
+            default -> part;
         };
     }
 
-    private static <T> Expression rename(UnboundPredicate<T> predicate, NestedField column, Schema current) {
-        String name = current.findColumnName(column.fieldId());
-        if (name == null || !current.findType(column.fieldId()).equals(column.type())) {
+    private static <T> Expression rename(UnboundPredicate<T> predicate, List<NestedField> meanings, Schema current) {
+        int fieldId = meanings.getFirst().fieldId();
+        String name = current.findColumnName(fieldId);
+        if (name == null
+                || meanings.stream()
+                        .anyMatch(column ->
+                                column.fieldId() != fieldId || !column.type().equals(current.findType(fieldId)))) {
             return Expressions.alwaysTrue();
         }
         if (name.equals(predicate.ref().name())) {

@@ -1,7 +1,5 @@
 package io.tallyhouse.iceberg.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -34,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -45,11 +44,10 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.requests.PlanTableScanRequest;
-import org.apache.iceberg.types.Types.NestedField;
 
 /** Plans scans from the catalog's rows, a page at a time, so that a client need read no manifest. */
 public final class ScanPlanner {
-    private static final int TASK_FORMAT_VERSION = 1;
+    private static final int TASK_FORMAT_VERSION = 2;
     private static final int PAGE_FILES = 1000;
     private static final int MAX_FILTER_CHARS = 64 << 10;
     private static final int MAX_PAGE_BYTES = 4 << 20;
@@ -58,7 +56,7 @@ public final class ScanPlanner {
     private static final int OBJECT_BYTES = 300;
 
     /** A delete file's partition is typed by the schema, so it must not outlast one. */
-    private record Key(TableId table, long definitionVersion, long snapshotId, String filterJson) {}
+    private record Key(TableId table, long definitionVersion, long snapshotId, String filterJson, int filterSchemaId) {}
 
     private record Delete(FileEntry entry, DeleteFile file) {}
 
@@ -107,10 +105,8 @@ public final class ScanPlanner {
         TableLayout layout = layouts.of(
                 table.id(),
                 catalog.pins().hold(table, OptionalLong.of(snapshot.get().id())).getDefinition());
-        Schema schema = request.useSnapshotSchema()
-                ? SchemaParser.fromJson(listing.schemas().get(snapshot.get().schemaId()))
-                : layout.schema();
-        PlanTask task = Refusals.checked("scan", () -> describe(request, schema, layout.schema()))
+        List<Schema> schemas = schemasSince(snapshot.get(), listing, layout);
+        PlanTask task = Refusals.checked("scan", () -> describe(request, schemas, layout))
                 .setTableUuid(table.id().toString())
                 .setSnapshotId(snapshot.get().id())
                 .build();
@@ -139,18 +135,28 @@ public final class ScanPlanner {
                 task);
     }
 
-    private static PlanTask.Builder describe(PlanTableScanRequest request, Schema schema, Schema current) {
+    /** Those that a client may have had when it chose the snapshot, the present one first. */
+    private static List<Schema> schemasSince(ListedSnapshot snapshot, Listing listing, TableLayout layout) {
+        Stream<Schema> earlier = Stream.concat(
+                        Stream.of(snapshot.schemaId()), listing.definition().getSchemaIdsList().stream())
+                .filter(id ->
+                        id >= snapshot.schemaId() && id != layout.definition().getCurrentSchemaId())
+                .distinct()
+                .map(id -> SchemaParser.fromJson(listing.schemas().get(id)));
+        return Stream.concat(Stream.of(layout.schema()), earlier).toList();
+    }
+
+    private static PlanTask.Builder describe(PlanTableScanRequest request, List<Schema> schemas, TableLayout layout) {
         Expression filter = Objects.requireNonNullElse(request.filter(), Expressions.alwaysTrue());
-        Function<String, NestedField> columns = name -> requireNonNull(
-                request.caseSensitive() ? schema.findField(name) : schema.caseInsensitiveFindField(name),
-                "no column " + name);
-        ScanFilters.check(filter, columns, schema);
+        String residual = bounded(ExpressionParser.toJson(filter));
+        ScanFilters filters = new ScanFilters(filter, request.caseSensitive(), schemas);
         return PlanTask.newBuilder()
                 .setFormatVersion(TASK_FORMAT_VERSION)
-                .setResidualJson(bounded(ExpressionParser.toJson(filter)))
-                .setFilterJson(ExpressionParser.toJson(ScanFilters.forPruning(filter, columns, current)))
+                .setResidualJson(residual)
+                .setFilterJson(ExpressionParser.toJson(filters.forPruning(layout.schema())))
+                .setFilterSchemaId(layout.definition().getCurrentSchemaId())
                 .addAllStatisticsFieldIds(Objects.requireNonNullElse(request.statsFields(), List.<String>of()).stream()
-                        .map(name -> columns.apply(name).fieldId())
+                        .flatMap(name -> filters.fieldIds(name).stream())
                         .toList());
     }
 
@@ -178,8 +184,14 @@ public final class ScanPlanner {
         FileScan.Builder scan = FileScan.newBuilder()
                 .setSnapshotId(task.getSnapshotId())
                 .setFilterJson(task.getFilterJson())
+                .setFilterSchemaId(task.getFilterSchemaId())
                 .setLimit(PAGE_FILES);
-        Key key = new Key(table, layout.definition().getVersion(), task.getSnapshotId(), task.getFilterJson());
+        Key key = new Key(
+                table,
+                layout.definition().getVersion(),
+                task.getSnapshotId(),
+                task.getFilterJson(),
+                task.getFilterSchemaId());
         Deletes found = deletes.getIfPresent(key);
         if (found == null) {
             found = findDeletes(table, layout, scan.clone());

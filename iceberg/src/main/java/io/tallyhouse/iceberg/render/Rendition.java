@@ -7,8 +7,10 @@ import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.store.RenderedObjects;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -109,6 +112,22 @@ final class Rendition {
         // Release 0.1.0 stored decimals that outgrow their field, and any other value in their place would hide rows.
         Partitions.requireStorable(spec(entry.getSpecId()), file.partition());
         return file;
+    }
+
+    /**
+     * Stands for removed files whose entries expired with the snapshot's parent. It does not exist, so a changelog fails
+     * on it, as it would on those files, and other readers pass over it.
+     */
+    FileEntry forgottenRemovals(long records) {
+        PartitionSpec spec = spec(layout.definition().getDefaultSpecId());
+        return FileEntry.newBuilder()
+                .setKind(FileKind.DATA)
+                .setPath(RenderedObjects.DIRECTORY + "removed-files-have-expired.parquet")
+                .setSpecId(spec.specId())
+                .setPartition(Partitions.encode(spec, new PartitionData(spec.partitionType())))
+                .setRecordCount(records)
+                .setSizeBytes(1)
+                .build();
     }
 
     /** The ranges of a manifest's partition values. Null if one of them cannot be shown to suit every engine. */

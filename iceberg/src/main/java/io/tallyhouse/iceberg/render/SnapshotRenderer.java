@@ -7,9 +7,11 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.FileTotals;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.Totals;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
@@ -54,6 +56,7 @@ final class SnapshotRenderer {
     private final List<String> reusedPaths = new ArrayList<>();
     private final Map<Shelf, OpenManifest<?>> open = new HashMap<>();
     private int removals;
+    private boolean reachedOwnFiles;
 
     SnapshotRenderer(Renderings renderings, TableId table, Rendition rendition, Snapshot snapshot, Changes changes) {
         this.renderings = renderings;
@@ -71,15 +74,10 @@ final class SnapshotRenderer {
                 : 0;
         writeAdditions(baseId);
         if (continues && removesFiles(snapshot)) {
-            changes.forEach(
-                    ChangeScan.Direction.REMOVED,
-                    snapshot.getId() - 1,
-                    snapshot.getId(),
-                    entry -> openFor(entry).deleted(withoutDeletedValues(entry)));
-            finishOpen();
+            writeRemovals();
         }
         // Newest first, as Iceberg's writers order them.
-        List<ManifestFile> listed = List.copyOf(manifests.reversed());
+        List<ManifestFile> listed = AdditionsFirst.sorted(manifests.reversed(), snapshot.getId());
         StoreOutputFile list = renderings.newFile(table, rendition.listPrefix(snapshot.getId()), ".avro");
         CoreInternals.writeList(
                 list,
@@ -91,6 +89,21 @@ final class SnapshotRenderer {
         return new DraftList(
                 new ManifestList(snapshot.getId(), FoundObject.stored(list.object()), listed, null),
                 Renderings.draft(snapshot.getId(), noteName, list.object(), uploads.await(), reusedPaths));
+    }
+
+    private void writeRemovals() {
+        Totals.Builder found = Totals.newBuilder();
+        changes.forEach(ChangeScan.Direction.REMOVED, snapshot.getId() - 1, snapshot.getId(), entry -> {
+            FileTotals.add(found, entry);
+            openFor(entry).deleted(withoutDeletedValues(entry));
+        });
+        if (snapshot.getOperation() != Operation.REPLACE
+                && found.getDataFiles() < snapshot.getRemoved().getDataFiles()) {
+            FileEntry forgotten =
+                    rendition.forgottenRemovals(snapshot.getRemoved().getRecords() - found.getRecords());
+            openFor(forgotten).deleted(forgotten);
+        }
+        finishOpen();
     }
 
     /** The head never expires, so a deleted row's value would live on in the bounds of the file that held it. */
@@ -169,6 +182,12 @@ final class SnapshotRenderer {
     private void writeAdditions(long baseId) {
         changes.forEach(ChangeScan.Direction.ADDED, baseId, snapshot.getId(), entry -> {
             if (isLive(entry, snapshot.getId())) {
+                if (entry.getAddedSnapshot() == snapshot.getId() && !reachedOwnFiles) {
+                    reachedOwnFiles = true;
+                    if (AdditionsFirst.mustSeparate(open.keySet())) {
+                        finishOpen();
+                    }
+                }
                 openFor(entry).live(entry, snapshot.getId());
             }
         });

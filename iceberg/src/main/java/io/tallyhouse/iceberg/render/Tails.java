@@ -18,11 +18,13 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoredObject;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
@@ -123,29 +125,43 @@ record Tails(Tables tables, Layouts layouts) {
         Rendition rendition = new Rendition(series.table(), layout, layout.schema());
         List<ManifestFile> manifests = new ArrayList<>();
         Map<String, FoundObject> unstored = new HashMap<>();
-        tail.stream()
-                .collect(Collectors.groupingBy(Shelf::of, LinkedHashMap::new, Collectors.toList()))
-                .forEach((shelf, entries) -> {
-                    InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
-                    OpenManifest<?> open = OpenManifest.of(
-                            shelf, rendition, output, snapshot.shownId(), RepeatableAvro.WRITER_PROPERTIES);
-                    entries.forEach(entry -> open.live(entry, snapshot.id()));
-                    ManifestFile written = open.finish(snapshot.id());
-                    FoundObject file = RepeatableAvro.finish(
-                            output,
-                            snapshot.timestampMs(),
-                            hash -> TablePaths.key(
-                                    series.table(), PromisedNames.tail(snapshot.id(), series.edition(), hash)));
-                    String path = TablePaths.pathOfKey(file.object().key());
-                    manifests.add(CoreInternals.movedTo(written, TablePaths.uri(series.table(), path)));
-                    unstored.put(path, file);
-                });
+        byManifest(tail, snapshot.id()).forEach(entries -> {
+            InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
+            OpenManifest<?> open = OpenManifest.of(
+                    Shelf.of(entries.getFirst()),
+                    rendition,
+                    output,
+                    snapshot.shownId(),
+                    RepeatableAvro.WRITER_PROPERTIES);
+            entries.forEach(entry -> open.live(entry, snapshot.id()));
+            ManifestFile written = open.finish(snapshot.id());
+            FoundObject file = RepeatableAvro.finish(
+                    output,
+                    snapshot.timestampMs(),
+                    hash -> TablePaths.key(series.table(), PromisedNames.tail(snapshot.id(), series.edition(), hash)));
+            String path = TablePaths.pathOfKey(file.object().key());
+            manifests.add(CoreInternals.movedTo(written, TablePaths.uri(series.table(), path)));
+            unstored.put(path, file);
+        });
         base.ifPresent(list -> manifests.addAll(list.manifests()));
+        List<ManifestFile> listed = AdditionsFirst.sorted(manifests, snapshot.id());
         return new ManifestList(
                 snapshot.id(),
-                list(series, snapshot, manifests),
-                List.copyOf(manifests),
+                list(series, snapshot, listed),
+                listed,
                 new ManifestList.Tail(base, tail.size(), bytes(tail), unstored));
+    }
+
+    private static Collection<List<FileEntry>> byManifest(List<FileEntry> tail, long snapshotId) {
+        Predicate<FileEntry> isOlder = entry -> entry.getAddedSnapshot() != snapshotId;
+        boolean separate = AdditionsFirst.mustSeparate(
+                tail.stream().filter(isOlder).map(Shelf::of).toList());
+        return tail.stream()
+                .collect(Collectors.groupingBy(
+                        entry -> Map.entry(Shelf.of(entry), separate && isOlder.test(entry)),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
     }
 
     private static FoundObject list(Series series, ListedSnapshot snapshot, List<ManifestFile> manifests) {

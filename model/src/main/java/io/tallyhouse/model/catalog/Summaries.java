@@ -1,5 +1,6 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.common.primitives.Longs;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -7,7 +8,16 @@ import org.apache.iceberg.SnapshotSummary;
 
 /** A snapshot's summary as Iceberg spells it. */
 public final class Summaries {
+    public static final String RESTORED_ID = "restored-snapshot-id";
+
     private Summaries() {}
+
+    /** The snapshot that this one restored, or zero. An engine's summary may be a copy of another's, and says nothing. */
+    public static long restoredId(Snapshot snapshot) {
+        Long id = Longs.tryParse(snapshot.getSummaryOrDefault(RESTORED_ID, ""));
+        boolean isRestore = snapshot.getAlias() == 0 && snapshot.getOperation() == Operation.OVERWRITE;
+        return isRestore && id != null && id > 0 && id < snapshot.getId() ? id : 0;
+    }
 
     public static String operation(Snapshot snapshot) {
         return snapshot.getOperation().name().toLowerCase(Locale.ROOT);

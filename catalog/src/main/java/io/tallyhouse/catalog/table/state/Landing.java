@@ -276,9 +276,7 @@ final class Landing {
         noteEffects(row.getSnapshot());
         Schemas.use(table, row.getSnapshot());
         Narrowing.afterSnapshot(table, row.getSnapshot());
-        if (!draft.getWriterId().isEmpty()) {
-            StreamingWriters.mark(table, draft.getWriterId(), row.getSnapshot());
-        }
+        StreamingWriters.afterSnapshot(table, draft.getWriterId(), row.getSnapshot());
     }
 
     private int schemaAfterwards() {

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.catalog.table.proto.WriterMarkers;
 import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.Summaries;
 import java.time.Duration;
 import java.util.List;
 
@@ -16,7 +17,30 @@ final class StreamingWriters {
         return stored(table).stream().map(WriterMarkers.Marker::getSnapshot).toList();
     }
 
-    static void mark(TableEdit table, String writerId, Snapshot snapshot) {
+    /** @param writerId empty unless a streaming writer made the snapshot */
+    static void afterSnapshot(TableEdit table, String writerId, Snapshot snapshot) {
+        long restoredId = Summaries.restoredId(snapshot);
+        if (restoredId != 0 && table.policy.getRules() >= 2) {
+            forgetAfter(table, restoredId);
+        }
+        if (!writerId.isEmpty()) {
+            mark(table, writerId, snapshot);
+        }
+    }
+
+    private static void forgetAfter(TableEdit table, long snapshotId) {
+        List<WriterMarkers.Marker> markers = stored(table);
+        List<WriterMarkers.Marker> kept = markers.stream()
+                .filter(marker -> marker.getSnapshot().getId() <= snapshotId)
+                .toList();
+        if (kept.size() < markers.size()) {
+            table.put(
+                    table.key(RowKind.WRITERS),
+                    WriterMarkers.newBuilder().addAllMarkers(kept).build());
+        }
+    }
+
+    private static void mark(TableEdit table, String writerId, Snapshot snapshot) {
         List<WriterMarkers.Marker> others = stored(table).stream()
                 .filter(marker -> !marker.getWriterId().equals(writerId))
                 .filter(marker -> marker.getSnapshot().getTimestampMs() + MAX_AGE_MS > snapshot.getTimestampMs())

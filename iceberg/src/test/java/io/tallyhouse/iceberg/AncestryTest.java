@@ -1,0 +1,196 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableRef;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.iceberg.ChangelogScanTask;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.DeletedDataFileScanTask;
+import org.apache.iceberg.IncrementalChangelogScan;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Engines check for conflicts, resume and list changes by walking parents, so these must not mislead them. */
+class AncestryTest {
+    private static final String EPOCH = "spark.sql.streaming.epochId";
+    private static final String QUERY = "spark.sql.streaming.queryId";
+
+    private final Lake lake = new Lake();
+    private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "5"));
+
+    @ParameterizedTest
+    @ValueSource(strings = {"restore", "restore of a tag", "commit"})
+    void aRewriteThatAppliedADeleteCannotLandAfterItWasTakenBack(String how) {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).manageSnapshots().createTag("before", 1).commit();
+        DeleteFile deletes = deleteFrom(file);
+        if (how.endsWith("tag")) {
+            expireAll();
+        }
+        RewriteFiles rewrite = rewriteOf(file);
+        if (how.equals("commit")) {
+            lake.commit(table, Operation.DELETE, List.of(), List.of(deletes));
+        } else {
+            restore(1);
+        }
+
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("Cannot determine history");
+        rewriteOf(file).commit();
+    }
+
+    @Test
+    void aRewriteThatSawNoDeleteCannotLandAfterOneCameBack() {
+        DataFile file = lake.append(table, 0);
+        deleteFrom(file);
+        restore(1);
+        RewriteFiles rewrite = rewriteOf(file);
+        restore(2);
+
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("Cannot determine history");
+    }
+
+    @Test
+    void aRestoreOfDataFilesAloneIsAnOrdinaryChange() throws IOException {
+        lake.append(table, 0);
+        lake.append(table, 1);
+        restore(1);
+
+        assertThat(changes(lake.engine(table).newIncrementalChangelogScan().fromSnapshotExclusive(2)))
+                .singleElement()
+                .isInstanceOf(DeletedDataFileScanTask.class);
+    }
+
+    @Test
+    void aStreamingWriterFindsItsLastCommitThatNoRestoreUndid() {
+        writeEpoch("job", 0);
+        writeEpoch("job", 1);
+        restore(1);
+        assertThat(lastEpoch("job")).contains("0");
+
+        restore(2);
+        assertThat(lastEpoch("job")).contains("1");
+    }
+
+    @Test
+    void anUndoneCommitGetsNoStandIn() {
+        writeEpoch("kept", 4);
+        writeEpoch("undone", 0);
+        restore(1);
+        expireAll();
+
+        assertThat(lastEpoch("kept")).contains("4");
+        assertThat(lastEpoch("undone")).isEmpty();
+    }
+
+    @Test
+    void aStandInDoesNotMakeExpiredHistoryLookWhole() {
+        writeEpoch("job", 0);
+        long since = lake.engine(table).currentSnapshot().timestampMillis() + 1;
+        lake.memory.advance(Duration.ofSeconds(1));
+        expireAll();
+
+        assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(lake.engine(table), since))
+                .hasMessageContaining("Cannot find snapshot older than");
+    }
+
+    @Test
+    void noChangelogPassesOverRemovalsThatExpiredWithTheirParent() throws IOException {
+        DataFile file = lake.append(table, 0);
+        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 3)), List.of(file));
+        IntStream.range(0, 4).forEach(id -> lake.append(table, id));
+        lake.collectAfter(Duration.ofHours(1), table);
+        Table engine = lake.engine(table);
+
+        assertThatThrownBy(() -> changes(engine.newIncrementalChangelogScan().fromSnapshotExclusive(1)))
+                .hasMessageContaining("not a parent ancestor");
+        DeletedDataFileScanTask removal = Iterables.getOnlyElement(
+                Iterables.filter(changes(engine.newIncrementalChangelogScan()), DeletedDataFileScanTask.class));
+        assertThatThrownBy(() ->
+                        engine.io().newInputFile(removal.file().location()).newStream())
+                .isInstanceOf(NotFoundException.class);
+        assertThat(Lake.paths(engine.newScan().useSnapshot(2))).hasSize(1);
+    }
+
+    @Test
+    void aTimeNeverLeadsToTheMiddleOfACommit() {
+        DataFile file = lake.append(table, 0);
+        lake.memory.advance(Duration.ofSeconds(1));
+        Table engine = lake.engine(table);
+        Transaction overwrite = engine.newTransaction();
+        overwrite.newDelete().deleteFile(file).commit();
+        overwrite.newAppend().appendFile(lake.dataFile(table, 1)).commit();
+        overwrite.commitTransaction();
+
+        long now = engine.currentSnapshot().timestampMillis();
+        assertThat(Lake.paths(engine.newScan().asOfTime(now))).hasSize(1);
+        assertThat(Lake.paths(engine.newScan().asOfTime(now - 1))).containsExactly(file.location());
+    }
+
+    private DeleteFile deleteFrom(DataFile file) {
+        DeleteFile deletes = lake.deleteFile(table, file)
+                .ofPositionDeletes()
+                .withReferencedDataFile(file.location())
+                .build();
+        lake.commit(table, Operation.DELETE, List.of(deletes), List.of());
+        return deletes;
+    }
+
+    private RewriteFiles rewriteOf(DataFile file) {
+        Table engine = lake.engine(table);
+        return engine.newRewrite()
+                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
+                .deleteFile(file)
+                .addFile(lake.dataFile(table, 0));
+    }
+
+    private void restore(long snapshotId) {
+        lake.catalog.commits().restore(table, snapshotId, List.of());
+    }
+
+    private void expireAll() {
+        IntStream.range(0, 6).forEach(id -> lake.append(table, id));
+        lake.collectAfter(Duration.ofDays(2), table);
+    }
+
+    private void writeEpoch(String query, int epoch) {
+        lake.engine(table)
+                .newAppend()
+                .appendFile(lake.dataFile(table, epoch))
+                .set(QUERY, query)
+                .set(EPOCH, Integer.toString(epoch))
+                .commit();
+    }
+
+    private Optional<String> lastEpoch(String query) {
+        return Streams.stream(SnapshotUtil.currentAncestors(lake.engine(table)))
+                .filter(snapshot -> Objects.equals(query, snapshot.summary().get(QUERY)))
+                .map(snapshot -> snapshot.summary().get(EPOCH))
+                .findFirst();
+    }
+
+    private static List<ChangelogScanTask> changes(IncrementalChangelogScan scan) throws IOException {
+        try (CloseableIterable<ChangelogScanTask> tasks = scan.planFiles()) {
+            return ImmutableList.copyOf(tasks);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+# A changelog showed the oldest snapshot's delete as inserts
+
+**Found by** an independent tester (a model), on engines. A review of the code (by a model) added tagged and pinned snapshots whose parent is gone.
+
+**How it showed.** A `DELETE` rewrote a file, and its parent expired. Spark's changelog had the kept rows as inserts, and no delete.
+
+**Cause.** A removed file's entry is garbage once no snapshot that had the file is left. The rendering then had no deleted entries, and only its live files were counted.
+
+**Options.** Failing the rendering makes the head unreadable when one snapshot is kept. Keeping the entries longer would hold erased values for as long as the head.
+Listing a manifest that does not exist would break PyIceberg, which reads manifests with no live files too.
+
+**Fix.** There are two parts, as neither covers all cases. Such a snapshot is shown with a parent that never existed, so a changelog from its real parent is refused. That
+misses a changelog with no start, and a parent that expires after the load. So a rendering that finds fewer removals than the snapshot made lists one deleted file that
+does not exist. The reader fails on it, as it would in Iceberg on the collected file.
+
+**What is left.** That entry's partition is null. A changelog with no start and a filter on the partition passes over it, and begins with the oldest snapshot's inserts.
+Such a changelog already lacks all the expired history.
+
+**Cost.** A reader that has consumed exactly the expired parent fails one snapshot sooner than before, if the next one removes rows.
+
+**Test.** `AncestryTest#noChangelogPassesOverRemovalsThatExpiredWithTheirParent`.
