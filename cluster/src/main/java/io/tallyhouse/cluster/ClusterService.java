@@ -14,7 +14,6 @@ import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -65,13 +64,13 @@ public final class ClusterService implements Cluster, AutoCloseable {
     }
 
     /**
-     * Returns at once if {@code directory} has a map that names this node. Otherwise it waits for one, founding the
-     * cluster if need be. The map lacks this node if it has been removed.
+     * Returns at once if {@code home} has a map that names this node and cannot mislead it. Otherwise it waits for one,
+     * founding the cluster if need be. The map lacks this node if it has been removed.
      *
      * @param configured this node and all the other founders, or any members, at their present addresses
      */
     public static ClusterService start(
-            Path directory,
+            ClusterHome home,
             List<ClusterNode> configured,
             Transport transport,
             Groups groups,
@@ -79,11 +78,11 @@ public final class ClusterService implements Cluster, AutoCloseable {
             IntFunction<StateMachine> shardMachines,
             Settings settings)
             throws IOException, InterruptedException {
-        MapKeeper keeper = new MapKeeper(new MapFile(directory.resolve("map")));
+        MapKeeper keeper = new MapKeeper(home);
         ClusterService service = new ClusterService(keeper, transport, groups, replicas, shardMachines, settings);
         try {
             service.root.gossip().serve(service::vouch, service::ownStoppages);
-            new Joining(service.self, configured, service.root, service.reconciler, settings).await();
+            new Joining(service.self, configured, home.isCurrent(), service.root, service.reconciler, settings).await();
             service.run(configured.stream()
                     .filter(node -> node.id().equals(service.self))
                     .collect(MoreCollectors.onlyElement()));
@@ -113,6 +112,10 @@ public final class ClusterService implements Cluster, AutoCloseable {
     /** Asks the root group, and so fails while that is down. */
     public ClusterMap latestMap() {
         return root.latest().toMap();
+    }
+
+    public ClusterIdentity identity() {
+        return keeper.topology().identity();
     }
 
     public boolean wasRemoved(String node) {

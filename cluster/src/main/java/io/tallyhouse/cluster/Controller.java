@@ -43,7 +43,9 @@ final class Controller {
         } finally {
             callOffMovesNotIn(now);
         }
-        if (now.version() > 0) {
+        if (now.version() > 0 && !now.identity().isKnown()) {
+            root.replace(now.withIdentity(ClusterIdentity.draw(false)));
+        } else if (now.version() > 0) {
             Topology next = planner.next(now, advanceGroups(now));
             if (!next.equals(now) && root.replace(next)) {
                 report("groups", now.groups(), next.groups());

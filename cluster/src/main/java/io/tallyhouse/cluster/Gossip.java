@@ -43,7 +43,7 @@ final class Gossip {
             ClusterCall call = StoredMaps.parse(ClusterCall.parser(), bytes);
             return switch (call.getKindCase()) {
                 case HEARTBEAT -> completedFuture(hear(node, call.getHeartbeat()));
-                case MAP -> inBackground(() -> keeper.adopt(call.getMap()));
+                case MAP -> inBackground(() -> keeper.hear(call.getMap()));
                 case FETCH_MAP ->
                     completedFuture(StoredMaps.toStored(keeper.topology()).toByteString());
                 case FETCH_STOPPAGES -> completedFuture(Stoppages.encode(stoppages.get()));
@@ -96,7 +96,7 @@ final class Gossip {
         }
         return echo.getMap().isEmpty()
                 ? completedFuture(ByteString.EMPTY)
-                : inBackground(() -> keeper.adopt(echo.getMap()));
+                : inBackground(() -> keeper.hear(echo.getMap()));
     }
 
     private ByteString hear(String node, Heartbeat heartbeat) {

@@ -19,13 +19,17 @@ final class MapKeeper implements Cluster {
         }
     }
 
+    private final ClusterHome home;
     private final MapFile file;
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private volatile Copy copy;
+    private volatile boolean seeking;
 
-    MapKeeper(MapFile file) throws IOException {
-        this.file = file;
+    MapKeeper(ClusterHome home) throws IOException {
+        this.home = home;
+        this.file = new MapFile(home.mapFile());
         this.copy = new Copy(file.read().orElse(Topology.NONE));
+        enterClusterOf(copy.topology());
     }
 
     Topology topology() {
@@ -43,11 +47,28 @@ final class MapKeeper implements Cluster {
         listener.accept(map());
     }
 
+    boolean belongsToACluster() {
+        return home.cluster().isPresent();
+    }
+
+    /** While a node has no map that it can trust, any is better. */
+    void setSeeking(boolean newSeeking) {
+        seeking = newSeeking;
+    }
+
+    /** Takes a peer's map. One that names no cluster may be from the disk of any, so it waits for the root group. */
+    void hear(ByteString stored) {
+        if (!stored.isEmpty() && (seeking || StoredMaps.parse(stored).identity().isKnown())) {
+            adopt(stored);
+        }
+    }
+
     /** Takes a map that the root group has committed, if it is newer. Empty bytes are no news. */
     synchronized void adopt(ByteString stored) {
         Topology offered = stored.isEmpty() ? Topology.NONE : StoredMaps.parse(stored);
-        if (offered.version() > topology().version()) {
+        if (offered.version() > topology().version() && (offered.identity().isKnown() || !belongsToACluster())) {
             try {
+                enterClusterOf(offered);
                 file.write(offered);
             } catch (IOException problem) {
                 throw Failure.UNAVAILABLE.because("cannot save the cluster map: " + problem.getMessage(), problem);
@@ -55,6 +76,12 @@ final class MapKeeper implements Cluster {
             copy = new Copy(offered);
             LOG.debug("Following version {} of the cluster map", offered.version());
             listeners.forEach(listener -> listener.accept(map()));
+        }
+    }
+
+    private void enterClusterOf(Topology topology) throws IOException {
+        if (topology.identity().isKnown()) {
+            home.enter(topology.identity().id());
         }
     }
 }

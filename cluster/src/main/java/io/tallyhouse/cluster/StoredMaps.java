@@ -32,6 +32,7 @@ final class StoredMaps {
                     .formatted(map.getFormatVersion(), FORMAT_VERSION));
         }
         return new Topology(
+                new ClusterIdentity(map.getClusterId(), map.getFoundedWithId()),
                 map.getVersion(),
                 Lists.transform(map.getNodesList(), StoredMaps::toNode),
                 Lists.transform(map.getGroupsList(), StoredMaps::toAssignment),
@@ -52,6 +53,8 @@ final class StoredMaps {
     static StoredMap toStored(Topology topology) {
         return StoredMap.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
+                .setClusterId(topology.identity().id())
+                .setFoundedWithId(topology.identity().sinceFounding())
                 .setVersion(topology.version())
                 .addAllNodes(Lists.transform(topology.nodes(), StoredMaps::toStored))
                 .addAllGroups(Lists.transform(topology.groups(), StoredMaps::toStored))

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param removed ids that are never used again, so that a removed node cannot come back as another
  */
 record Topology(
+        ClusterIdentity identity,
         long version,
         List<ClusterNode> nodes,
         List<Assignment> groups,
@@ -22,7 +23,7 @@ record Topology(
         List<Assignment> placementGroups,
         List<String> removed) {
     /** What a node knows before it has heard from any other. */
-    static final Topology NONE = new Topology(0, List.of(), List.of(), 0, List.of(), List.of());
+    static final Topology NONE = new Topology(ClusterIdentity.NONE, 0, List.of(), List.of(), 0, List.of(), List.of());
 
     Topology {
         nodes = List.copyOf(nodes);
@@ -64,7 +65,7 @@ record Topology(
     }
 
     Topology asNextVersion() {
-        return new Topology(nextVersion(), nodes, groups, openShards, placementGroups, removed);
+        return new Topology(identity, nextVersion(), nodes, groups, openShards, placementGroups, removed);
     }
 
     /** Adds the node, or replaces the one with its id. */
@@ -72,20 +73,24 @@ record Topology(
         List<ClusterNode> changed = Stream.concat(othersThan(node.id()).stream(), Stream.of(node))
                 .sorted(Comparator.comparing(ClusterNode::id))
                 .toList();
-        return new Topology(version, changed, groups, openShards, placementGroups, removed);
+        return new Topology(identity, version, changed, groups, openShards, placementGroups, removed);
+    }
+
+    Topology withIdentity(ClusterIdentity drawn) {
+        return new Topology(drawn, version, nodes, groups, openShards, placementGroups, removed);
     }
 
     Topology without(String node) {
         List<String> gone = Stream.concat(removed.stream(), Stream.of(node)).toList();
-        return new Topology(version, othersThan(node), groups, openShards, placementGroups, gone);
+        return new Topology(identity, version, othersThan(node), groups, openShards, placementGroups, gone);
     }
 
     Topology withGroups(List<Assignment> changed, int open) {
-        return new Topology(version, nodes, changed, open, placementGroups, removed);
+        return new Topology(identity, version, nodes, changed, open, placementGroups, removed);
     }
 
     Topology withPlacementGroups(List<Assignment> changed) {
-        return new Topology(version, nodes, groups, openShards, changed, removed);
+        return new Topology(identity, version, nodes, groups, openShards, changed, removed);
     }
 
     private List<ClusterNode> othersThan(String id) {

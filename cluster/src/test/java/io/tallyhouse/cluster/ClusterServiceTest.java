@@ -264,6 +264,18 @@ class ClusterServiceTest {
     }
 
     @Test
+    void anEmptyNodeWhoseConfigurationNamesOnlyItselfHearsFromItsClusterAndFoundsNoOther() throws Exception {
+        start("n1", "n2", "n3");
+        stop("n1");
+        MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
+        configured = Nodes.numbered(1, 7000);
+        start("n1");
+
+        assertThat(clusters.get("n1").map().nodes()).hasSize(3);
+        assertThat(clusters.get("n1").identity()).isEqualTo(clusters.get("n2").identity());
+    }
+
+    @Test
     void anOperatorsMistakesAreRefused() throws Exception {
         start("n1", "n2", "n3");
         ClusterAdmin admin = clusters.get("n2").admin();
@@ -341,7 +353,7 @@ class ClusterServiceTest {
             starts.add(() -> clusters.put(
                     id,
                     ClusterService.start(
-                            own.resolve("cluster"),
+                            new TestHome(own, service.diskWasProvenCurrent()),
                             configured,
                             transport,
                             service.groups(),

@@ -19,6 +19,8 @@ import java.util.OptionalLong;
  * acknowledgement, it lets a restarted process prove that its data directory is not an old copy.
  */
 public final class DiskMark implements Closeable {
+    public static final String MEMORY = "/dev/shm";
+
     private final FileChannel file;
 
     public DiskMark(Path dataDirectory) throws IOException {
@@ -27,11 +29,14 @@ public final class DiskMark implements Closeable {
 
     /** Deleting this file has the effect of a reboot. */
     public static Path fileFor(Path dataDirectory) {
+        return dataDirectory.getFileSystem().getPath(MEMORY, "tallyhouse-mark-" + ownerOf(dataDirectory));
+    }
+
+    /** Stands for this user and that path in a file's name. */
+    public static String ownerOf(Path directory) {
         String owner = System.getProperty("user.name") + ":"
-                + dataDirectory.toAbsolutePath().normalize();
-        return dataDirectory
-                .getFileSystem()
-                .getPath("/dev/shm", "tallyhouse-mark-" + Hashing.sha256().hashString(owner, UTF_8));
+                + directory.toAbsolutePath().normalize();
+        return Hashing.sha256().hashString(owner, UTF_8).toString();
     }
 
     /** Whether a directory whose last sync wrote this stamp has everything that was ever acknowledged from it. */

@@ -1,10 +1,11 @@
 package io.tallyhouse.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallyhouse.cluster.DurableFiles;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.node.local.LatestDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -12,30 +13,37 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 
-/** A node's directory, locked against a second process and stamped with its format and its node's id. */
+/**
+ * A node's directory, locked against a second process and stamped with its format, its node and its cluster. The
+ * replicas and the store are stamped too, since each may be a mount or be restored by itself.
+ */
 final class DataDirectory implements AutoCloseable {
-    private static final String FORMAT = "tallyhouse data directory, format 2";
-    /** It reads as the present one, and is raised so that its own release stops at what this one then writes. */
-    private static final String FIRST_FORMAT = "tallyhouse data directory, format 1";
-
     private final Path path;
+    private final String node;
     private final FileChannel lock;
+    private volatile Optional<String> cluster = Optional.empty();
+    private boolean wasOfAnEarlierRelease;
 
-    private DataDirectory(Path path, FileChannel lock) {
+    private DataDirectory(Path path, String node, FileChannel lock) {
         this.path = path;
+        this.node = node;
         this.lock = lock;
     }
 
-    static DataDirectory open(Path path, String nodeId) throws IOException {
+    static DataDirectory open(Path path, String node) throws IOException {
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        DataDirectory directory = new DataDirectory(path, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
+        DataDirectory directory = new DataDirectory(path, node, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
         try {
             if (!directory.tryLock()) {
                 throw new IOException("another node is running on the data directory " + path);
             }
-            directory.checkIdentity(nodeId);
+            for (Path stamped : directory.stamped()) {
+                directory.readIdentity(stamped);
+            }
+            directory.stamp(directory.cluster);
             return directory;
         } catch (IOException refused) {
             directory.close();
@@ -43,9 +51,39 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Where one module keeps its files. */
-    Path part(String name) throws IOException {
-        return Files.createDirectories(path.resolve(name));
+    Path replicas() {
+        return path.resolve("replicas");
+    }
+
+    Path store() {
+        return path.resolve("store");
+    }
+
+    Path mapFile() {
+        return path.resolve("cluster/map");
+    }
+
+    Optional<String> cluster() {
+        return cluster;
+    }
+
+    void enter(String id) throws IOException {
+        requireCluster(id, mapFile());
+        stamp(Optional.of(id));
+        cluster = Optional.of(id);
+    }
+
+    /** Drops this directory's marks, as a reboot would, if the node has run on another one since it set them. */
+    void becomeLatest(ClusterSecret secret) throws IOException {
+        LatestDirectory latest = new LatestDirectory(secret, node);
+        if (!latest.is(path)) {
+            // Earlier releases kept no such record, and their marks still count.
+            if (latest.isRecorded() || !wasOfAnEarlierRelease) {
+                Files.deleteIfExists(DiskMark.fileFor(replicas().resolve("log")));
+                Files.deleteIfExists(DiskMark.fileFor(store()));
+            }
+            latest.set(path);
+        }
     }
 
     @Override
@@ -61,21 +99,33 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private void checkIdentity(String nodeId) throws IOException {
-        Path file = path.resolve("identity");
-        byte[] identity = (FORMAT + "\n" + nodeId + "\n").getBytes(UTF_8);
-        if (!Files.exists(file)) {
-            DurableFiles.replace(file, identity);
+    /** The whole comes first, so that an earlier release refuses the directory before any part has changed. */
+    private List<Path> stamped() {
+        return List.of(path, replicas(), store());
+    }
+
+    private void readIdentity(Path directory) throws IOException {
+        DirectoryIdentity found = DirectoryIdentity.read(directory).orElse(new DirectoryIdentity(node, cluster));
+        if (!found.node().equals(node)) {
+            throw new IOException("%s belongs to node %s, not %s".formatted(directory, found.node(), node));
         }
-        List<String> lines = new String(Files.readAllBytes(file), UTF_8).lines().toList();
-        if (lines.size() != 2 || !List.of(FORMAT, FIRST_FORMAT).contains(lines.getFirst())) {
-            throw new IOException("%s is not in the format that this release reads (%s)".formatted(file, FORMAT));
+        if (found.cluster().isPresent()) {
+            requireCluster(found.cluster().get(), directory);
+            cluster = found.cluster();
         }
-        if (!lines.getLast().equals(nodeId)) {
-            throw new IOException("%s belongs to node %s, not %s".formatted(path, lines.getLast(), nodeId));
+        wasOfAnEarlierRelease |= found.isOfAnEarlierRelease();
+    }
+
+    private void requireCluster(String id, Path part) throws IOException {
+        if (!cluster.orElse(id).equals(id)) {
+            throw new IOException("%s belongs to cluster %s, and the rest of %s to cluster %s"
+                    .formatted(part, id, path, cluster.orElseThrow()));
         }
-        if (lines.getFirst().equals(FIRST_FORMAT)) {
-            DurableFiles.replace(file, identity);
+    }
+
+    private void stamp(Optional<String> id) throws IOException {
+        for (Path directory : stamped()) {
+            new DirectoryIdentity(node, id).write(directory);
         }
     }
 }

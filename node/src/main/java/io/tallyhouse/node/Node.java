@@ -34,6 +34,7 @@ import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.gateway.routes.RebuildRoutes;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
@@ -63,6 +64,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,8 +88,20 @@ final class Node implements AutoCloseable {
         KernelMetrics.register(metrics, config.self().url().getHost());
     }
 
-    /** @param vouched an operator has promised that the data directory is no old copy */
-    void start(boolean vouched) throws IOException, InterruptedException {
+    /**
+     * Returns only if an operator has removed this node from the cluster.
+     *
+     * @param vouched an operator has promised that the data directory is no old copy
+     */
+    void run(boolean vouched) throws IOException, InterruptedException {
+        NettyTransport transport = start(vouched);
+        while (!removed.await(1, TimeUnit.SECONDS)) {
+            requireOwnCluster(transport);
+        }
+        recordRemoval();
+    }
+
+    private NettyTransport start(boolean vouched) throws IOException, InterruptedException {
         String id = config.self().id();
         DataDirectory directory = own(DataDirectory.open(config.directory(), id));
         // They are opened last, perhaps after a long wait for the other nodes.
@@ -98,12 +112,14 @@ final class Node implements AutoCloseable {
         NettyTransport transport =
                 own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls(), settings));
 
+        directory.cluster().ifPresent(transport::setCluster);
+        directory.becomeLatest(config.secret());
         transport.setPeers(peerAddresses(List.of(), _ -> false));
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
-                own(ReplicationService.start(directory.part("replicas"), transport, settings, metrics));
+                own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
         ClusterService cluster = own(ClusterService.start(
-                directory.part("cluster"),
+                new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),
                 transport,
                 replication.groups(),
@@ -118,10 +134,10 @@ final class Node implements AutoCloseable {
             }
         });
         if (cluster.wasRemoved(id)) {
-            return;
+            return transport;
         }
-        StoreService store =
-                own(StoreService.start(directory.part("store"), transport, cluster, settings, clock, metrics));
+        requireOwnCluster(transport);
+        StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
         Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
                 .register(metrics);
         serve(cluster, replication.groups(), store, transport, secrets);
@@ -137,11 +153,20 @@ final class Node implements AutoCloseable {
                 id,
                 config.self().url(),
                 config.self().s3Url());
+        return transport;
     }
 
-    /** Returns only if an operator has removed this node from the cluster. */
-    void awaitRemoval() throws IOException, InterruptedException {
-        removed.await();
+    /** Its peers do not hear a node that has another cluster's directory, but its clients would. */
+    private void requireOwnCluster(NettyTransport transport) throws IOException {
+        List<String> strangers = transport.strangers();
+        if (2 * strangers.size() > transport.peers().size() + 1) {
+            throw new IOException(
+                    "%s belongs to another cluster than the directories of %s; check the mounts and the peers' addresses"
+                            .formatted(config.directory(), String.join(", ", strangers)));
+        }
+    }
+
+    private void recordRemoval() throws IOException {
         DurableFiles.replace(config.removalMarker(), new byte[0]);
         LOG.info(
                 "Node {} has been removed from the cluster; {} can be deleted",
@@ -174,8 +199,9 @@ final class Node implements AutoCloseable {
                 housekeeper::backlogs);
         startUpkeep(housekeeper, catalog, objects, new ChoreOffers(transport, cluster));
 
-        Gateway.Security security = secrets.forPorts(home.tenants(), clock.checked());
-        SignedCredentials credentials = new SignedCredentials(config.secret());
+        ClusterSecret signing = cluster.identity().signingSecret(config.secret());
+        Gateway.Security security = secrets.forPorts(signing, home.tenants(), clock.checked());
+        SignedCredentials credentials = new SignedCredentials(signing);
         IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
         own(S3Server.start(
                 config.s3ListenAddress(),
@@ -184,7 +210,7 @@ final class Node implements AutoCloseable {
                 iceberg.renderedObjects(),
                 credentials,
                 security.permits(),
-                new UploadReceipts(config.secret()),
+                new UploadReceipts(signing),
                 admission,
                 settings,
                 clock.checked(),
@@ -212,7 +238,7 @@ final class Node implements AutoCloseable {
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
                         new FileRoutes(backend, own(new FileIngest(catalog, objects, metrics)), view::namingLeader),
-                        new QueryRoutes(backend, queries, new Paging(config.secret())),
+                        new QueryRoutes(backend, queries, new Paging(signing)),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),

@@ -55,8 +55,7 @@ final class NodeCommand implements Subcommand {
             Thread.ofPlatform().daemon().start(NodeCommand::exitWhenInputEnds);
         }
         try (Node node = new Node(config)) {
-            node.start(vouch);
-            node.awaitRemoval();
+            node.run(vouch);
             exitCode = 0;
         } catch (InterruptedException told) {
             if (told.getSuppressed().length > 0) {

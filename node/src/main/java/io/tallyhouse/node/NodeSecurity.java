@@ -7,6 +7,7 @@ import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.auth.OperatorTokens;
 import io.tallyhouse.gateway.auth.Tokens;
+import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.transport.PemTls;
 import io.tallyhouse.transport.Tls;
@@ -46,12 +47,11 @@ final class NodeSecurity implements AutoCloseable {
     }
 
     /** What every port that tenants reach checks them with. */
-    Gateway.Security forPorts(Tenants tenants, InstantSource clock) {
+    Gateway.Security forPorts(ClusterSecret secret, Tenants tenants, InstantSource clock) {
         // The machine's own clock, which goes on while it sleeps. A step of it costs only one more read.
         TenantPermits permits = new TenantPermits(tenants, config.settings(), InstantSource.system(), System::nanoTime);
-        Tokens tokens =
-                new Tokens(config.secret(), config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
-        return new Gateway.Security(config.secret(), new Guard(tokens, operatorTokens), permits, tls());
+        Tokens tokens = new Tokens(secret, config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
+        return new Gateway.Security(secret, new Guard(tokens, operatorTokens), permits, tls());
     }
 
     @Override

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
     @TempDir
@@ -19,7 +23,7 @@ class DataDirectoryTest {
             assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("another node is running");
         }
         try (DataDirectory again = DataDirectory.open(path, "a")) {
-            assertThat(again.part("store")).isDirectory();
+            assertThat(again.store()).isDirectory();
         }
     }
 
@@ -29,18 +33,48 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> DataDirectory.open(path, "b")).hasMessageEndingWith("belongs to node a, not b");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"replicas", "store"})
+    void aPartOfAnotherClustersDirectoryIsRefused(String part) throws IOException {
+        for (String cluster : List.of("production", "staging")) {
+            try (DataDirectory directory = DataDirectory.open(path.resolve(cluster), "a")) {
+                directory.enter(cluster);
+            }
+        }
+        Files.move(path.resolve("production").resolve(part), path.resolve("right"));
+        Files.move(
+                path.resolve("staging").resolve(part),
+                path.resolve("production").resolve(part));
+
+        assertThatThrownBy(() -> DataDirectory.open(path.resolve("production"), "a"))
+                .hasMessageContaining(part + " belongs to cluster staging");
+    }
+
     @Test
-    void theFirstFormatIsRaised() throws IOException {
-        Path identity = Files.writeString(path.resolve("identity"), "tallyhouse data directory, format 1\na\n");
+    void aStampingThatWasCutShortIsFinished() throws IOException {
         DataDirectory.open(path, "a").close();
-        assertThat(identity).hasContent("tallyhouse data directory, format 2\na\n");
+        Files.writeString(path.resolve("identity"), "production\n", StandardOpenOption.APPEND);
+
+        try (DataDirectory directory = DataDirectory.open(path, "a")) {
+            assertThat(directory.cluster()).contains("production");
+            assertThat(directory.store().resolve("identity")).hasSameTextualContentAs(path.resolve("identity"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anEarlierFormatIsRaised(int format) throws IOException {
+        Path identity =
+                Files.writeString(path.resolve("identity"), "tallyhouse data directory, format " + format + "\na\n");
+        DataDirectory.open(path, "a").close();
+        assertThat(identity).hasContent("tallyhouse data directory, format 3\na\n");
     }
 
     @Test
     void anUnknownFormatIsRefused() throws IOException {
         DataDirectory.open(path, "a").close();
         Path identity = path.resolve("identity");
-        Files.writeString(identity, Files.readString(identity).replace("format 2", "format 3"));
+        Files.writeString(identity, Files.readString(identity).replace("format 3", "format 4"));
         assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("not in the format");
     }
 }

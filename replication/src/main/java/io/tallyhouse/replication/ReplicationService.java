@@ -72,6 +72,11 @@ public final class ReplicationService implements AutoCloseable {
         }
     }
 
+    /** Whether this node holds replicas, and its disk was known at the start to be no old copy. */
+    public boolean diskWasProvenCurrent() {
+        return local.diskWasProvenCurrent();
+    }
+
     public Groups groups() {
         return router;
     }

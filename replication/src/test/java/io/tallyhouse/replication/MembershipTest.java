@@ -2,6 +2,8 @@ package io.tallyhouse.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,6 +61,29 @@ class MembershipTest {
                 load.awaitMore(20);
                 load.verifyOn("c");
             }
+        }
+    }
+
+    @Test
+    void aDiskFromBeforeTheGroupGrewDoesNotServeAlone() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1, Map.of(), "a")) {
+            TestNode a = cluster.node("a");
+            cluster.awaitHealthy();
+            a.stop();
+            Path alone = a.copyOfDisk();
+            cluster.start("a", "b", "c");
+            move(cluster, "a", "b", "c");
+            cluster.fill("b", 5);
+
+            a.losePower();
+            a.restoreDisk(alone);
+            cluster.network.partition(List.of("a"), List.of("b", "c"));
+            cluster.start("a");
+            assertThat(ReplicationTest.failureOf(a.groups().query(TestCluster.GROUP, ByteString.EMPTY)))
+                    .isEqualTo(Failure.UNAVAILABLE);
+
+            cluster.network.heal();
+            assertThat(cluster.countOn("a")).isEqualTo(5);
         }
     }
 

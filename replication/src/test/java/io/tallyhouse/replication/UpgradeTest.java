@@ -98,6 +98,32 @@ class UpgradeTest {
         assertAllAgree();
     }
 
+    /** The stranger's group has changed its members, so its rows seem to show that the others were removed. */
+    @Test
+    void theDiskOfAnotherClusterCostsTheOthersNothing(@TempDir Path elsewhere) throws IOException {
+        TestNode a = cluster.node("a");
+        Path right = a.copyOfDisk();
+        try (TestCluster other = TestCluster.ofThree(elsewhere, Map.of())) {
+            other.fill("a", 2 * COMMANDS);
+            Futures.await(other.node("a").replicas().changeMembers(GROUP, List.of("a", "b")));
+            other.fill("a", 1);
+            other.node("a").stop();
+            makeOutdated(other.node("a"));
+            a.restoreDisk(other.node("a").copyOfDisk());
+        }
+        cluster.start("a", "b", "c");
+        eventually()
+                .untilAsserted(() -> assertThat(cluster.node("b").replicas().stoppages())
+                        .flatExtracting(Stoppage::nodes)
+                        .containsExactly("a"));
+
+        a.losePower();
+        a.restoreDisk(right);
+        cluster.start("a");
+
+        assertAllAgree();
+    }
+
     private void awaitStoppageFor(String silent) {
         for (TestNode node : cluster.running()) {
             eventually()

@@ -15,6 +15,7 @@ import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,28 @@ class ReleasedClusterIT {
         assertThat(table.events().post("{\"id\": 4}").snapshotId()).isEqualTo(5);
         assertThat(Events.readIds(table)).containsExactlyInAnyOrder(2L, 3L, 4L);
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
+    }
+
+    @Test
+    void theNodesAdoptOneClusterIdThoughAllAreKilledAsTheFirstLearnsIt() throws Exception {
+        cluster.nodes().forEach(TestNode::kill);
+        for (TestNode node : cluster.nodes()) {
+            Archives.unpack(releases().getFirst().resolve(node + ".zip"), node);
+        }
+        for (TestNode node : cluster.nodes()) {
+            node.start();
+        }
+        TestNode first = cluster.nodes().getFirst();
+        String adopted = await().atMost(TestCluster.PATIENCE)
+                .pollInterval(Duration.ofMillis(1))
+                .until(first::clusterId, id -> !id.isEmpty());
+        cluster.nodes().forEach(TestNode::kill);
+
+        cluster.restartAndSettle();
+
+        for (TestNode node : cluster.nodes()) {
+            await().atMost(TestCluster.PATIENCE).until(node::clusterId, adopted::equals);
+        }
     }
 
     /** A stop flushes the rows. So node1 has all of the log in them, node2 the first part, and node3 none. */

@@ -100,6 +100,16 @@ class UpAndDownIT {
     }
 
     @Test
+    void aCopyIsNotUpWhileTheOriginalHasItsPorts() throws IOException {
+        Path copy = parent.resolve("copy");
+        succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
+        Files.createDirectory(copy);
+        Files.copy(directory.resolve("node1.properties"), copy.resolve("node1.properties"));
+
+        fail("cannot listen on 127.0.0.1:" + ports.first(), "up", "--dir", copy);
+    }
+
+    @Test
     void aBusyPortIsNamedAndNoNodeIsLeftRunning() throws IOException {
         try (ServerSocket busy = new ServerSocket(ports.first() + 4, 1, InetAddress.getLoopbackAddress())) {
             fail(

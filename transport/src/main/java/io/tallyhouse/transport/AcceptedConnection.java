@@ -15,12 +15,18 @@ final class AcceptedConnection extends Connection {
     private final IoThreads threads;
     private final Consumer<AcceptedConnection> onAuthenticated;
     private String peer = "";
+    private String peerAddress = "";
     private Service service = Service.CLUSTER;
 
     AcceptedConnection(EventLoop thread, IoThreads threads, Side side, Consumer<AcceptedConnection> onAuthenticated) {
         super(thread, side);
         this.threads = threads;
         this.onAuthenticated = onAuthenticated;
+    }
+
+    /** Where the peer says that it is reached; empty if it serves nobody. */
+    String peerAddress() {
+        return peerAddress;
     }
 
     @Override
@@ -50,13 +56,20 @@ final class AcceptedConnection extends Connection {
         try {
             Greeting greeting = handshake().checkGreeting(frame.payload());
             peer = greeting.getFromNode();
+            peerAddress = greeting.getFromAddress();
             service = Service.fromWireId(greeting.getService());
         } catch (ProtocolException refusal) {
             // The dialler logs the reason. Logging it here would let any stranger fill the log.
             writeNow(channel, Frame.failure(0, Failure.UNAUTHENTICATED.because(String.valueOf(refusal.getMessage()))));
             throw refusal;
         }
-        enqueue(new Frame(Frame.Kind.HANDSHAKE, 0, handshake().welcome()));
+        Frame welcome = new Frame(Frame.Kind.HANDSHAKE, 0, handshake().welcome());
+        if (handshake().spansTwoClusters()) {
+            // With this proof the dialler can believe the cluster that the challenge named.
+            writeNow(channel, welcome);
+            throw new ProtocolException(peer + " is of another cluster");
+        }
+        enqueue(welcome);
         onAuthenticated.accept(this);
         return true;
     }

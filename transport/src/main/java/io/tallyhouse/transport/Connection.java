@@ -11,7 +11,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +30,17 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final OpenCalls calls = new OpenCalls();
     private final AtomicInteger beingAnswered = new AtomicInteger();
     private final Handshake handshake;
+    private final Side.Credentials own;
     private final Handlers handlers;
     private final long gatheringNanos;
     private volatile EventLoop thread;
+    private volatile String toldCluster;
     private volatile @Nullable Channel authenticatedChannel;
 
     Connection(EventLoop thread, Side side) {
-        this.handshake = new Handshake(side.node(), side.run(), side.secret());
+        this.own = side.credentials();
+        this.toldCluster = own.cluster;
+        this.handshake = new Handshake(own);
         this.handlers = side.handlers();
         this.gatheringNanos = side.gathering().toNanos();
         this.thread = thread;
@@ -76,10 +79,23 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** A frame waits for company only beside other open calls, so a lone caller never waits. */
     private boolean enqueue(Frame frame, int otherCalls) {
-        if (!outbox.offer(frame)) {
+        if ((frame.kind() != Frame.Kind.HANDSHAKE && !tellCluster()) || !outbox.offer(frame)) {
             return false;
         }
         scheduleDrain(otherCalls > 0 && service().gathers() ? gatheringNanos : 0);
+        return true;
+    }
+
+    /** The peer must hear of the cluster before any frame that this node sends as its member. */
+    private boolean tellCluster() {
+        String cluster = own.cluster;
+        if (cluster.equals(toldCluster)) {
+            return true;
+        }
+        if (!outbox.offer(new Frame(Frame.Kind.HANDSHAKE, 0, ByteString.copyFromUtf8(cluster)))) {
+            return false;
+        }
+        toldCluster = cluster;
         return true;
     }
 
@@ -168,12 +184,13 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void receive(Frame frame) throws IOException {
+        handshake.checkCluster();
         switch (frame.kind()) {
             case HEARTBEAT -> {}
             case MESSAGE -> handlers.deliver(peer(), service(), frame.payload());
             case CALL -> answer(frame.callId(), frame.payload());
             case REPLY, FAILURE -> calls.answer(frame);
-            case HANDSHAKE -> throw new ProtocolException("the handshake is over");
+            case HANDSHAKE -> handshake.hearCluster(frame.payload());
         }
     }
 

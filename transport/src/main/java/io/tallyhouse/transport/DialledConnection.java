@@ -13,6 +13,7 @@ final class DialledConnection extends Connection {
     private final Service service;
     private final Consumer<DialledConnection> onAuthenticated;
     private boolean greeted;
+    private volatile boolean metStranger;
     private String endReason = "it closed the connection";
 
     DialledConnection(
@@ -21,6 +22,11 @@ final class DialledConnection extends Connection {
         this.peer = peer;
         this.service = service;
         this.onAuthenticated = onAuthenticated;
+    }
+
+    /** The peer has proved that it knows the secret, and is of another cluster. */
+    boolean metStranger() {
+        return metStranger;
     }
 
     String endReason() {
@@ -48,6 +54,8 @@ final class DialledConnection extends Connection {
             return false;
         }
         handshake().checkWelcome(frame.payload());
+        metStranger = handshake().spansTwoClusters();
+        handshake().checkCluster();
         onAuthenticated.accept(this);
         return true;
     }

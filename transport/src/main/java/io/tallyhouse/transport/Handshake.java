@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.transport.wire.Challenge;
 import io.tallyhouse.transport.wire.Greeting;
 import io.tallyhouse.transport.wire.SignedGreeting;
@@ -19,24 +18,23 @@ import java.security.SecureRandom;
  * first, so a stranger who connects gets nothing to guess the secret against.
  */
 final class Handshake {
-    static final int PROTOCOL_VERSION = 2;
+    static final int PROTOCOL_VERSION = 3;
     static final int MAX_MESSAGE_BYTES = 1024;
 
     private static final int NONCE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final String self;
-    private final long run;
+    private final Side.Credentials own;
     private final HashFunction hmac;
     private ByteString challenge = ByteString.EMPTY;
     private ByteString greeting = ByteString.EMPTY;
 
     private long peerRun;
+    private String peerCluster = "";
 
-    Handshake(String self, long run, ClusterSecret secret) {
-        this.run = run;
-        this.self = self;
-        this.hmac = Hashing.hmacSha256(secret.keyFor("node handshake"));
+    Handshake(Side.Credentials own) {
+        this.own = own;
+        this.hmac = Hashing.hmacSha256(own.secret.keyFor("node handshake"));
     }
 
     long peerRun() {
@@ -47,7 +45,8 @@ final class Handshake {
         challenge = Challenge.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
                 .setNonce(nonce())
-                .setRun(run)
+                .setRun(own.run)
+                .setCluster(own.cluster)
                 .build()
                 .toByteString();
         return challenge;
@@ -57,13 +56,16 @@ final class Handshake {
         Challenge parsed = Challenge.parseFrom(received);
         checkVersion(parsed.getProtocolVersion());
         peerRun = parsed.getRun();
+        peerCluster = parsed.getCluster();
         challenge = received;
         greeting = Greeting.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
-                .setFromNode(self)
+                .setFromNode(own.node)
+                .setFromAddress(own.address)
+                .setCluster(own.cluster)
                 .setToNode(peer)
                 .setService(service.wireId())
-                .setRun(run)
+                .setRun(own.run)
                 .setNonce(nonce())
                 .build()
                 .toByteString();
@@ -80,10 +82,11 @@ final class Handshake {
         checkProof("dialler", signed.getProof());
         Greeting parsed = Greeting.parseFrom(greeting);
         checkVersion(parsed.getProtocolVersion());
-        if (!parsed.getToNode().equals(self)) {
-            throw new ProtocolException("this address belongs to %s, not %s".formatted(self, parsed.getToNode()));
+        if (!parsed.getToNode().equals(own.node)) {
+            throw new ProtocolException("this address belongs to %s, not %s".formatted(own.node, parsed.getToNode()));
         }
         peerRun = parsed.getRun();
+        peerCluster = parsed.getCluster();
         return parsed;
     }
 
@@ -93,6 +96,24 @@ final class Handshake {
 
     void checkWelcome(ByteString received) throws ProtocolException {
         checkProof("acceptor", received);
+    }
+
+    /** The peer has learnt its cluster since the connection was made. */
+    void hearCluster(ByteString announced) {
+        peerCluster = announced.toStringUtf8();
+    }
+
+    /** A node that knows no cluster yet may speak to any, and so get its first map. */
+    boolean spansTwoClusters() {
+        String cluster = own.cluster;
+        return !cluster.equals(peerCluster) && !cluster.isEmpty() && !peerCluster.isEmpty();
+    }
+
+    void checkCluster() throws ProtocolException {
+        if (spansTwoClusters()) {
+            throw new ProtocolException("its data directory belongs to cluster %s, and this node's to cluster %s"
+                    .formatted(peerCluster, own.cluster));
+        }
     }
 
     private void checkProof(String side, ByteString received) throws ProtocolException {

@@ -22,7 +22,7 @@ final class Link {
     private static final long SLOWEST_RETRY_MS = 500;
 
     private final String peer;
-    private final HostAndPort address;
+    private final HostAndPort given;
     private final Service service;
     private final Side side;
     private final Runnable onEnd;
@@ -33,12 +33,19 @@ final class Link {
     private final Thread dialler;
     private volatile @Nullable DialledConnection usable;
     private volatile boolean connected;
+    private volatile boolean leadsToStranger;
+    /** Where the peer last said that it is. It differs from the given address while the peer is being moved. */
+    private volatile HostAndPort announced;
+
+    private volatile HostAndPort address;
     private volatile String lastLogged = "";
 
     Link(String peer, HostAndPort address, Service service, Side side, Runnable onEnd, Tls tls, IoThreads threads) {
         this.onEnd = onEnd;
         this.tls = tls;
         this.peer = peer;
+        this.given = address;
+        this.announced = address;
         this.address = address;
         this.service = service;
         this.side = side;
@@ -70,7 +77,12 @@ final class Link {
         return connected;
     }
 
-    void peerSeen() {
+    boolean leadsToStranger() {
+        return leadsToStranger;
+    }
+
+    void peerSeen(String at) {
+        announced = at.isEmpty() ? given : HostAndPort.fromString(at);
         if (!connected) {
             retryNow.release();
         }
@@ -94,6 +106,7 @@ final class Link {
         return new DialledConnection(thread, side, peer, service, connection -> {
             usable = connection;
             connected = true;
+            leadsToStranger = false;
             logChange("connected");
         });
     }
@@ -138,6 +151,10 @@ final class Link {
         }
         logChange("unreachable: "
                 + (dial.isSuccess() ? endReason.join() : dial.cause().getMessage()));
+        leadsToStranger = connection.metStranger();
+        if (!dial.isSuccess()) {
+            address = address.equals(given) ? announced : given;
+        }
         return connection.isAuthenticated();
     }
 

@@ -56,7 +56,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
         this.tls = tls;
         this.self = self;
         this.side = new Side(
-                self, new SecureRandom().nextLong(), secret, handlers, settings.get(TransportSettings.GATHERING));
+                new Side.Credentials(self, new SecureRandom().nextLong(), secret),
+                handlers,
+                settings.get(TransportSettings.GATHERING));
         ChannelFuture bound = threads.acceptor()
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -80,8 +82,25 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    /** Sets whom to dial: {@code host:port} by node id. Connections to peers that have not moved are kept. */
+    /** From now on, no node of another cluster is heard. */
+    public void setCluster(String id) {
+        side.credentials().cluster = id;
+    }
+
+    /** The peers that were of another cluster when they were last dialled. */
+    public List<String> strangers() {
+        return peers().stream()
+                .filter(node -> linksTo(node).values().stream().anyMatch(Link::leadsToStranger))
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * Sets whom to dial: {@code host:port} by node id. Connections to peers that have not moved are kept. Where nothing
+     * listens at a peer's address, the one that the peer gave when it last dialled this node is tried too.
+     */
     public synchronized void setPeers(Map<String, String> addresses) {
+        side.credentials().address = addresses.getOrDefault(self, "");
         peers.forEach((node, peer) -> {
             String address = addresses.get(node);
             if (address == null || !HostAndPort.fromString(address).equals(peer.address())) {
@@ -205,7 +224,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private void authenticated(AcceptedConnection connection, Channel channel) {
         String node = connection.peer();
-        linksTo(node).values().forEach(Link::peerSeen);
+        linksTo(node).values().forEach(link -> link.peerSeen(connection.peerAddress()));
         if (connection.service().isTwoWay() && node.compareTo(self) < 0) {
             Lane lane = new Lane(node, connection.service());
             acceptedTwoWay.put(lane, connection);

@@ -3,5 +3,20 @@ package io.tallyhouse.transport;
 import io.tallyhouse.model.ClusterSecret;
 import java.time.Duration;
 
-/** What a node brings to each of its connections. Its run tells this process from any other that has its id. */
-record Side(String node, long run, ClusterSecret secret, Handlers handlers, Duration gathering) {}
+/** What a node brings to each of its connections. */
+record Side(Credentials credentials, Handlers handlers, Duration gathering) {
+    /** Its run tells this process from any other that has its id. The cluster and the address are empty until known. */
+    static final class Credentials {
+        final String node;
+        final long run;
+        final ClusterSecret secret;
+        volatile String cluster = "";
+        volatile String address = "";
+
+        Credentials(String node, long run, ClusterSecret secret) {
+            this.node = node;
+            this.run = run;
+            this.secret = secret;
+        }
+    }
+}

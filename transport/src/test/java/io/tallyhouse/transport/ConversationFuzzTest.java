@@ -122,7 +122,7 @@ class ConversationFuzzTest {
     }
 
     private static Side side(String node, ClusterSecret secret, Handlers handlers) {
-        return new Side(node, 1, secret, handlers, Duration.ZERO);
+        return new Side(new Side.Credentials(node, 1, secret), handlers, Duration.ZERO);
     }
 
     private static byte[] damaged(byte[] sent, Random random) {

@@ -13,15 +13,15 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
     private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(32));
 
-    private final Handshake dialler = new Handshake("a", 1, SECRET);
-    private final Handshake acceptor = new Handshake("b", 1, SECRET);
+    private final Handshake dialler = new Handshake(new Side.Credentials("a", 1, SECRET));
+    private final Handshake acceptor = new Handshake(new Side.Credentials("b", 1, SECRET));
 
     @Test
     void aRecordedGreetingIsUselessOnAnotherConnection() throws IOException {
         ByteString greeting = dialler.greet(acceptor.challenge(), "b", Service.RAFT);
         assertThat(acceptor.checkGreeting(greeting).getFromNode()).isEqualTo("a");
 
-        Handshake later = new Handshake("b", 1, SECRET);
+        Handshake later = new Handshake(new Side.Credentials("b", 1, SECRET));
         later.challenge();
         assertThatThrownBy(() -> later.checkGreeting(greeting)).hasMessageContaining("secrets differ");
     }

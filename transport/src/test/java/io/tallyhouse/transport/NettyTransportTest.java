@@ -77,6 +77,34 @@ class NettyTransportTest extends TransportContract {
     }
 
     @Test
+    void aConnectionEndsOnceItsNodesLearnThatTheyAreOfTwoClusters() {
+        AtomicInteger heard = new AtomicInteger();
+        b.onCall(Service.QUERY, (from, request) -> {
+            heard.incrementAndGet();
+            return ECHO.handle(from, request);
+        });
+        running.get("b").setCluster("production");
+        await().until(() -> a.isConnected("b") && b.isConnected("a"));
+        assertThat(a.call("b", Service.QUERY, PING, PATIENCE)).succeedsWithin(PATIENCE);
+
+        running.get("a").setCluster("staging");
+        assertThat(a.call("b", Service.QUERY, PING, PATIENCE)).failsWithin(PATIENCE);
+        await().until(running.get("a")::strangers, List.of("b")::equals);
+        assertUnavailable(a.call("b", Service.QUERY, PING, PATIENCE));
+        assertThat(heard).hasValue(1);
+    }
+
+    @Test
+    void aPeerThatHasMovedIsFoundByThoseThatHaveItsOldAddress() throws IOException {
+        stop("b");
+        await().until(() -> !a.isConnected("b"));
+        NettyTransport moved = new NettyTransport("b", loopback(0), SECRET);
+        running.put("b", moved);
+        moved.setPeers(Map.of("a", addresses.get("a"), "b", "127.0.0.1:" + moved.port()));
+        await().until(() -> a.isConnected("b"));
+    }
+
+    @Test
     void aMessageNeverReachesAnotherNodeAtItsAddress() {
         b.onCall(Service.QUERY, ECHO);
         running.get("a").setPeers(Map.of("c", addresses.get("b")));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Stopwatch;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.node.config.NodeConfig;
@@ -35,6 +36,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(1);
 
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration PORT_RELEASE_LIMIT = Duration.ofSeconds(5);
     private static final int LOG_TAIL_BYTES = 4000;
     private static final int MARKED_DEPTH = 2;
 
@@ -201,12 +203,13 @@ public final class LocalCluster implements AutoCloseable {
             processes.stop(nodes().stream().map(ClusterFile.Entry::id).toList());
             for (ClusterFile.Entry node : nodes()) {
                 forgetMarks(node);
+                new LatestDirectory(layout.config(node.id()).secret(), node.id()).forget();
             }
         }
     }
 
     // Repeated while waiting, because a node that was killed a moment ago may still have looked alive.
-    private void startThoseDown(Map<String, Long> startedAtLogByte) throws IOException {
+    private void startThoseDown(Map<String, Long> startedAtLogByte) throws IOException, InterruptedException {
         for (ClusterFile.Entry node : nodes()) {
             Path log = layout.logFile(node.id());
             if (process(node.id()).isPresent()) {
@@ -215,6 +218,9 @@ public final class LocalCluster implements AutoCloseable {
             if (Files.exists(layout.config(node.id()).removalMarker())) {
                 describe();
             } else {
+                if (!startedAtLogByte.containsKey(node.id())) {
+                    awaitFreePort(layout.config(node.id()));
+                }
                 Long logStart =
                         startedAtLogByte.putIfAbsent(node.id(), log.toFile().length());
                 if (logStart != null) {
@@ -222,6 +228,20 @@ public final class LocalCluster implements AutoCloseable {
                             "%s did not start. From %s:%n%s".formatted(node.id(), log, tail(log, logStart)));
                 }
                 start(node.id());
+            }
+        }
+    }
+
+    /** Whoever listens there would be taken for the node. A process that was just killed may hold its port for a moment. */
+    private static void awaitFreePort(NodeConfig config) throws IOException, InterruptedException {
+        for (Stopwatch waited = Stopwatch.createStarted(); ; Thread.sleep(POLL)) {
+            try {
+                PortRange.checkFree(config.httpListenAddress());
+                return;
+            } catch (IOException busy) {
+                if (waited.elapsed().compareTo(PORT_RELEASE_LIMIT) > 0) {
+                    throw new IOException(config.self().id() + " did not start: " + busy.getMessage(), busy);
+                }
             }
         }
     }

@@ -35,6 +35,7 @@ public final class SharedLog implements Closeable {
     private final long runId;
     private final long retainedBytes;
     private final long heldBytes;
+    private final boolean proven;
     private volatile boolean movesMark;
 
     /** A damaged log is set aside, and its groups start again from their rows, as new members. */
@@ -78,7 +79,11 @@ public final class SharedLog implements Closeable {
         mark = new RunMark(directory);
         writer = new LogWriter(end, this::store, platform.logWriter());
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
-        beginRun(mark.judge(runIds, end));
+        RunMark.Verdict verdict = mark.judge(runIds, end);
+        beginRun(verdict);
+        proven = verdict == RunMark.Verdict.CURRENT
+                && !groups.isEmpty()
+                && groups.values().stream().noneMatch(group -> group.state().getRecovering());
         metrics.gauge("replication.log.bytes", this, SharedLog::sizeBytes);
     }
 
@@ -89,6 +94,11 @@ public final class SharedLog implements Closeable {
     /** The last write or sync failed. Nothing becomes durable until a later one succeeds. */
     public boolean isFailing() {
         return writer.isFailing();
+    }
+
+    /** Whether the log, when it was opened, held groups and was known to be no old copy. */
+    public boolean wasProvenCurrent() {
+        return proven;
     }
 
     public void retryIfFailing() {

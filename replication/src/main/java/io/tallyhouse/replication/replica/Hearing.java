@@ -78,6 +78,10 @@ public final class Hearing {
         return bestLogOfAVoter.get();
     }
 
+    boolean hasVoterAhead(Standing own) {
+        return LogPoints.ORDER.compare(bestLogOfAVoter(), own.getLast()) > 0;
+    }
+
     private LogPoint findBestLogOfAVoter() {
         Standing newest = best().orElseThrow();
         return standings.stream()
@@ -144,6 +148,24 @@ public final class Hearing {
                         .equals(best().orElseThrow().getEffective().getVotersList())
                 && showsEveryCommit()
                 && bestLogOfAVoter().equals(voter.getLast());
+    }
+
+    /**
+     * A sole voter has no witnesses among the members that it knows. If its disk is from before the group grew, only the
+     * other nodes of the group's placement can tell it so.
+     */
+    List<String> silentHostsOfSoleVoter(List<String> nodes) {
+        boolean isAloneInDoubt = best.filter(newest ->
+                        newest.getRecovering() && newest.getEffective().getVotersCount() == 1)
+                .isPresent();
+        return isAloneInDoubt ? silentAmong(nodes) : List.of();
+    }
+
+    public List<String> silentAmong(List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> standings.stream()
+                        .noneMatch(answer -> answer.getSelf().getNode().equals(node)))
+                .toList();
     }
 
     /** The rest of these nodes are then too few to go on by themselves. */

@@ -133,6 +133,10 @@ public final class LocalReplicas implements AutoCloseable {
         new RowScrubber(replicas.values(), platform).start();
     }
 
+    public boolean diskWasProvenCurrent() {
+        return log.wasProvenCurrent();
+    }
+
     public Optional<Replica> find(int group) {
         return Optional.ofNullable(replicas.get(group));
     }

@@ -236,10 +236,13 @@ final class Session {
                                 && answer.getCommitted().getLearnersList().contains(context.self()));
     }
 
-    private void heard(List<Standing> answers) {
+    private void heard(List<Standing> all) {
+        Standing own = standing();
+        List<Standing> answers = all.stream()
+                .filter(answer -> !Upgrade.mayBeOfAnotherCluster(answer, own))
+                .toList();
         answers.forEach(replica::learnPeers);
         lastAnswers = answers;
-        Standing own = standing();
         long generation =
                 Hearing.of(own, answers).best().map(Standing::getGeneration).orElse(0L);
         if (stored != null && own.getGeneration() < generation) {
@@ -256,8 +259,11 @@ final class Session {
 
     private void heardInGeneration(Standing own, List<Standing> answers) {
         Hearing heard = Hearing.of(own, answers);
+        List<String> silentHosts =
+                raft == null && stored != null ? heard.silentHostsOfSoleVoter(replica.nodes()) : List.of();
         heard.stoppage(context.group())
                 .or(() -> new Upgrade(heard).stoppage(context.group()))
+                .or(() -> waitingFor(silentHosts))
                 .ifPresentOrElse(standstill::found, standstill::end);
         Optional<Standing> leader = heard.leader();
         boolean partnerWasLost = foundPartnerLost;
@@ -272,8 +278,18 @@ final class Session {
                                             source -> copyFrom(source.getSelf().getNode())));
         } else if (answers.stream().anyMatch(answer -> showsRemoval(own, answer.getCommitted()))) {
             replica.stopped(this, new RemovedException());
+        } else if (!silentHosts.isEmpty() && vouched == null) {
+            LOG.debug("Group {} waits for {}", context.group(), silentHosts);
         } else if (own.getOutdated()) {
             upgrade(stored, own, new Upgrade(heard));
+        } else if (raft == null
+                && own.getEffective().getVotersList().equals(List.of(own.getSelf()))
+                && heard.hasVoterAhead(own)) {
+            // A sole voter leads without an election, so no floor could hold it back. It runs once it has later
+            // members.
+            heard.best()
+                    .filter(source -> source.getCommitIndex() > own.getCommitIndex())
+                    .ifPresent(source -> copyFrom(source.getSelf().getNode()));
         } else if (vouched != null) {
             LOG.warn("An operator vouched for the disk of group {}", context.group());
             resume(stored, Recovery.vouched(own, answers));
@@ -290,6 +306,16 @@ final class Session {
         } else {
             unblockElection(raft, stored, own, answers);
         }
+    }
+
+    private Optional<Stoppage> waitingFor(List<String> silent) {
+        return silent.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Stoppage(
+                        Hearing.partName(context.group()),
+                        Stoppage.Cause.WITNESSES_SILENT,
+                        silent,
+                        List.of(context.transport().self())));
     }
 
     /** A source that is behind these rows soon passes them, and until then its copy would take them back. */

@@ -6,6 +6,9 @@ import io.tallyhouse.replication.wire.Standing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides whose rows a group goes on from after a change of release. The replicas had stored different parts of the log,
@@ -14,6 +17,21 @@ import java.util.Optional;
 record Upgrade(Hearing heard) {
     private static final Comparator<Standing> FURTHER = Comparator.comparingLong(Standing::getCommitIndex)
             .thenComparing(standing -> standing.getSelf().getNode());
+
+    /** A directory of an earlier release names no cluster. Its rows are believed only if they share a member with ours. */
+    static boolean mayBeOfAnotherCluster(Standing answer, Standing own) {
+        Set<Member> known = members(own).collect(Collectors.toSet());
+        return answer.getOutdated() && own.hasEffective() && members(answer).noneMatch(known::contains);
+    }
+
+    /** A place that a rebuild left open has no incarnation, and looks the same in every cluster. */
+    private static Stream<Member> members(Standing standing) {
+        return Stream.concat(
+                        Stream.of(standing.getSelf()),
+                        Stream.of(standing.getCommitted(), standing.getEffective())
+                                .flatMap(MemberPlan::everyone))
+                .filter(member -> member.getIncarnation() != 0);
+    }
 
     /** A replica whose rows are the chosen ones, or a copy of them. */
     Optional<Standing> source() {

@@ -38,10 +38,7 @@ record Rebuilder(int group, List<String> nodes, Transport transport) {
     }
 
     private RebuildPlan planFrom(Standing best, Hearing heard) {
-        List<String> unheard = nodes.stream()
-                .filter(node -> heard.standings().stream()
-                        .noneMatch(answer -> answer.getSelf().getNode().equals(node)))
-                .toList();
+        List<String> unheard = heard.silentAmong(nodes);
         if (!heard.hasMajorityOf(nodes)) {
             throw Failure.CONFLICT.because(
                     "%s can be rebuilt only while most of its nodes run. Start more of %s, with empty disks if need be."

@@ -26,8 +26,9 @@ record Forgery(ClusterSecret secret) {
     private static final Duration HOUR = Duration.ofHours(1);
 
     static Forgery on(TestCluster cluster) throws IOException {
-        return new Forgery(
-                NodeConfig.read(cluster.directory().resolve("node1.properties")).secret());
+        return new Forgery(NodeConfig.read(cluster.directory().resolve("node1.properties"))
+                .secret()
+                .within(cluster.nodes().getFirst().clusterId()));
     }
 
     /** Signed here and valid, which shows that the expired one fails for its age alone. */

@@ -47,6 +47,14 @@ public final class TestNode {
         return Path.of(entry.dir());
     }
 
+    /** As its data directory records it; empty if that has none yet. */
+    public String clusterId() throws IOException {
+        return Files.readAllLines(disk().resolve("identity")).stream()
+                .skip(2)
+                .findAny()
+                .orElse("");
+    }
+
     public boolean isRunning() {
         return cluster.process(id()).isPresent();
     }
