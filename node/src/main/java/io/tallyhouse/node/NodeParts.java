@@ -31,6 +31,7 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, Me
     private static final List<String> FIGURES = List.of(
             "disk.flush.stuck",
             "replication.groups.waiting",
+            "replication.groups.damaged",
             "replication.rows.bytes",
             "store.objects",
             "store.object.bytes",

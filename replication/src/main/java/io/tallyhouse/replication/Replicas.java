@@ -13,7 +13,8 @@ public interface Replicas {
      * A group as its leader sees it.
      *
      * @param learners those that are out among them
-     * @param healthy no member is still a learner, and every voter answers and has all that was committed
+     * @param healthy no member is still a learner, and every voter answers, has all that was committed, and has found
+     *     its rows sound
      * @param lagEntries by follower, how many committed entries it is not known to have
      */
     record Status(

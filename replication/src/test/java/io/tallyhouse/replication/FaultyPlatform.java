@@ -49,6 +49,7 @@ final class FaultyPlatform implements Platform {
     final Gate loops = new Gate();
     final Gate applies = new Gate();
     final Gate syncs = new Gate();
+    final Gate reads = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
     volatile boolean dropsTimers;
     volatile Duration syncDelay = Duration.ZERO;
@@ -101,7 +102,7 @@ final class FaultyPlatform implements Platform {
 
     @Override
     public Executor queries() {
-        return real.queries();
+        return task -> real.queries().execute(reads.guard(task));
     }
 
     @Override

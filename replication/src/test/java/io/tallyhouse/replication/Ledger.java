@@ -12,6 +12,16 @@ final class Ledger implements StateMachine {
     static final long JUMP = 1_000;
     private static final byte[] COUNT = {'c'};
 
+    private final Runnable beforeCommand;
+
+    Ledger() {
+        this(() -> {});
+    }
+
+    Ledger(Runnable beforeCommand) {
+        this.beforeCommand = beforeCommand;
+    }
+
     /** A command's place among all commands, and its position. */
     record Receipt(long number, LogPosition position) {
         static Receipt of(ByteString reply) {
@@ -22,6 +32,7 @@ final class Ledger implements StateMachine {
 
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+        beforeCommand.run();
         long number = count(rows) + 1;
         rows.put(COUNT, Longs.toByteArray(number));
         rows.put(key(number), command.toByteArray());

@@ -160,7 +160,7 @@ final class TestCluster implements AutoCloseable {
             List<String> rotated = new ArrayList<>(members);
             Collections.rotate(rotated, 1 - group);
             if (members.contains(node.id)) {
-                node.replicas().host(group, rotated, new Ledger());
+                node.replicas().host(group, rotated, new Ledger(node::beforeCommand));
             } else {
                 node.replicas().route(group, rotated);
             }

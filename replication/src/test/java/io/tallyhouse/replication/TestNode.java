@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.DiskMark;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** One node of a {@link TestCluster}: a real directory, and the service while it runs. */
@@ -27,6 +29,11 @@ final class TestNode {
     MeterRegistry metrics;
     /** Probes and other calls still get through. */
     volatile boolean losesRaftMessages;
+
+    /** Its state machines take this long for each command. */
+    volatile Duration commandDelay = Duration.ZERO;
+
+    final AtomicInteger commandsApplied = new AtomicInteger();
 
     TestNode(String id, Path directory, InProcessNetwork network, Settings settings) {
         this.id = id;
@@ -47,6 +54,11 @@ final class TestNode {
                 new RocksTuning(settings, metrics));
         running = true;
         losesRaftMessages = false;
+    }
+
+    void beforeCommand() {
+        Uninterruptibles.sleepUninterruptibly(commandDelay);
+        commandsApplied.incrementAndGet();
     }
 
     boolean isRunning() {
@@ -96,6 +108,8 @@ final class TestNode {
         platform.syncDelay = Duration.ZERO;
         platform.syncs.open();
         platform.applies.open();
+        platform.reads.open();
+        commandDelay = Duration.ZERO;
         platform.loops.open();
     }
 

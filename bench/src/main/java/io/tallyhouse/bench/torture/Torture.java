@@ -1,6 +1,7 @@
 package io.tallyhouse.bench.torture;
 
 import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
 import io.tallyhouse.bench.torture.check.Coverage;
 import io.tallyhouse.bench.torture.check.Violation;
 import io.tallyhouse.bench.torture.client.Address;
@@ -157,8 +158,11 @@ record Torture(
         boolean disksWereFull = history.all(DisksFull.class).findAny().isPresent();
         try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
             for (Path log : logs) {
+                String blow = Fault.DAMAGED_FILES + " " + MoreFiles.getNameWithoutExtension(log);
+                boolean wasDamaged = history.all(Struck.class)
+                        .anyMatch(struck -> struck.fault().equals(blow));
                 Files.readAllLines(log).stream()
-                        .filter(line -> line.contains(" ERROR ") && !line.contains("damaged"))
+                        .filter(line -> line.contains(" ERROR ") && !(wasDamaged && line.contains("damaged")))
                         .filter(line -> !(disksWereFull && line.contains("No space left")))
                         .forEach(line -> history.unexpected(log.getFileName() + " has " + line));
             }

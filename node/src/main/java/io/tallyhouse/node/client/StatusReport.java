@@ -119,11 +119,18 @@ record StatusReport(ClusterStatus status) {
             troubles.add("starting or stopping");
         }
         ImmutableMap.of(
-                        "disk.flush.stuck", "flush stuck",
-                        "store.disk.full", "disk full",
-                        "store.disk.failing", "disk failing",
-                        "store.recovering", "store catching up",
-                        "replication.groups.waiting", "replicas waiting")
+                        "disk.flush.stuck",
+                        "flush stuck",
+                        "store.disk.full",
+                        "disk full",
+                        "store.disk.failing",
+                        "disk failing",
+                        "store.recovering",
+                        "store catching up",
+                        "replication.groups.damaged",
+                        "rows damaged",
+                        "replication.groups.waiting",
+                        "replicas waiting")
                 .forEach((figure, trouble) -> {
                     if (node.figures().getOrDefault(figure, 0.0) > 0) {
                         troubles.add(trouble);

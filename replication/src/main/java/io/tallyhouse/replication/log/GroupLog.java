@@ -118,6 +118,11 @@ public final class GroupLog {
         return writer.isFailing();
     }
 
+    /** The disk has not finished a sync for seconds. */
+    public boolean isStalled() {
+        return writer.isStalled();
+    }
+
     /** The disk is so far behind that no more entries should be taken. */
     public boolean isBacklogged() {
         return writer.isBacklogged();

@@ -1,10 +1,12 @@
 package io.tallyhouse.replication.log;
 
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.replication.wire.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ final class LogWriter {
 
     private final Sink sink;
     private final Executor thread;
+    private final DiskHealth health;
     private final Object syncLock = new Object();
     private Frame filling = new Frame();
     private Frame storing = new Frame();
@@ -36,7 +39,8 @@ final class LogWriter {
     private volatile long syncedEnd;
     private volatile boolean backlogged;
 
-    LogWriter(long end, Sink sink, Executor thread) {
+    LogWriter(long end, Sink sink, Executor thread, LongSupplier nanoTime) {
+        this.health = new DiskHealth(nanoTime);
         this.fillingPosition = end;
         this.syncedEnd = end;
         this.sink = sink;
@@ -88,6 +92,11 @@ final class LogWriter {
         return backlogged;
     }
 
+    /** A sync that was asked for seconds ago has not ended. */
+    boolean isStalled() {
+        return health.isBad();
+    }
+
     /** The last write or sync failed. */
     boolean isFailing() {
         return failing;
@@ -106,8 +115,9 @@ final class LogWriter {
     }
 
     void syncSoon() {
+        DiskHealth.Io asked = health.begin();
         thread.execute(() -> {
-            try {
+            try (asked) {
                 sync();
             } catch (IOException problem) {
                 LOG.debug("The shared log still cannot be written", problem);

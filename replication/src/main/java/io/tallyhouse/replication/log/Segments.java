@@ -2,6 +2,7 @@ package io.tallyhouse.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Disk;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 final class Segments implements Closeable {
     private static final String SUFFIX = ".log";
+    private static final int READ_TRIES = 3;
 
     private final Path directory;
     private final Path spare;
@@ -66,7 +68,20 @@ final class Segments implements Closeable {
     ByteBuffer load(long start) throws IOException {
         FileChannel file = requireNonNull(files.get(start));
         file.force(false);
-        return Disk.read(file, 0, Math.toIntExact(file.size()));
+        int size = Math.toIntExact(file.size());
+        for (int tries = 1; ; tries++) {
+            try {
+                return Disk.read(file, 0, size);
+            } catch (IOException problem) {
+                // An interrupt closes the file, and says nothing of the disk.
+                if (!file.isOpen()) {
+                    throw problem;
+                }
+                if (tries == READ_TRIES) {
+                    throw new DamagedException(path(start) + " cannot be read", problem);
+                }
+            }
+        }
     }
 
     /** A frame is never split, so a segment's last one may lengthen it. */

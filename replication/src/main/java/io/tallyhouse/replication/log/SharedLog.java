@@ -77,7 +77,7 @@ public final class SharedLog implements Closeable {
             throw damage;
         }
         mark = new RunMark(directory);
-        writer = new LogWriter(end, this::store, platform.logWriter());
+        writer = new LogWriter(end, this::store, platform.logWriter(), platform::nanoTime);
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
         RunMark.Verdict verdict = mark.judge(runIds, end);
         beginRun(verdict);

@@ -11,6 +11,7 @@ import io.microraft.model.log.BaseLogEntry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.wire.Reply;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -60,12 +61,23 @@ final class Handover {
         });
     }
 
+    void toAnyThatIsReady() {
+        readyVoters().forEach(voter -> {
+            var _ = begin(Models.member(voter).getNode());
+        });
+    }
+
     /** A leader that must go then has no better choice. */
     private boolean noVoterIsReady() {
+        return readyVoters().isEmpty();
+    }
+
+    private List<RaftEndpoint> readyVoters() {
         return followers.caughtUp().stream()
                 .map(Models::endpoint)
                 .filter(node.state().remoteVotingMembers()::contains)
-                .allMatch(followers::hasRowsBehind);
+                .filter(voter -> !followers.hasRowsBehind(voter))
+                .toList();
     }
 
     private void poll(RaftEndpoint successor, long startNanos, CompletableFuture<Boolean> steppedDown) {

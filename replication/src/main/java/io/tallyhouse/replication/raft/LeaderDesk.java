@@ -48,6 +48,7 @@ final class LeaderDesk {
             ApplyQueue applying,
             Followers followers,
             Feeds feeds,
+            Readers readers,
             Supplier<Standing> standing,
             Consumer<Throwable> halt) {
         this.context = context;
@@ -58,7 +59,7 @@ final class LeaderDesk {
         this.standing = standing;
         LeaderClock clock = new LeaderClock(context, node.state(), rows);
         this.proposals = new Proposals(context, node, rows, applying, clock, this::wake);
-        this.queries = new Queries(context, node, rows, applying, clock, halt);
+        this.queries = new Queries(context, node, rows, applying, readers, clock, halt);
         this.handover = new Handover(context, node, followers);
         this.absences = new Absences(context, node.state(), followers);
     }
@@ -89,7 +90,8 @@ final class LeaderDesk {
         }
     }
 
-    void tick() {
+    /** @param unfit another replica would serve better */
+    void tick(boolean unfit) {
         proposals.expire();
         queries.expire();
         if (context.disks().ownIsFull()
@@ -98,6 +100,9 @@ final class LeaderDesk {
             followers.caughtUp().forEach(member -> {
                 var _ = handover.begin(member.getNode());
             });
+        }
+        if (unfit && leads()) {
+            handover.toAnyThatIsReady();
         }
         absences.tick();
         if (leads() && absences.leavesNoMajority()) {

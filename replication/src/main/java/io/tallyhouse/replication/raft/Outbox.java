@@ -27,16 +27,16 @@ final class Outbox implements io.microraft.transport.Transport {
     private final GroupContext context;
     private final long generation;
     private final Supplier<RaftNodeImpl> node;
-    private final ApplyQueue applying;
+    private final BooleanSupplier couldNotServe;
     private final BooleanSupplier mayCampaign;
 
     Outbox(
             GroupContext context,
             long generation,
             Supplier<RaftNodeImpl> node,
-            ApplyQueue applying,
+            BooleanSupplier couldNotServe,
             BooleanSupplier mayCampaign) {
-        this.applying = applying;
+        this.couldNotServe = couldNotServe;
         this.context = context;
         this.generation = generation;
         this.node = node;
@@ -58,7 +58,13 @@ final class Outbox implements io.microraft.transport.Transport {
                 || (message instanceof PreVoteRequest && !mayCampaign.getAsBoolean())) {
             return;
         }
-        context.log().afterSync(delivery(target, withBody(envelope(target, message.getTerm()), message)));
+        Runnable delivery = delivery(target, withBody(envelope(target, message.getTerm()), message));
+        if (message instanceof TriggerLeaderElectionRequest) {
+            // It promises nothing, and a leader whose disk hangs must be able to send it.
+            delivery.run();
+        } else {
+            context.log().afterSync(delivery);
+        }
     }
 
     /** From any thread. A leader's entries travel before it has synced them. */
@@ -97,7 +103,7 @@ final class Outbox implements io.microraft.transport.Transport {
         return switch (message) {
             case AppendEntriesSuccessResponse response ->
                 envelope.setAppendedThrough(response.getLastLogIndex())
-                        .setRowsBehind(applying.isBehind())
+                        .setRowsBehind(couldNotServe.getAsBoolean())
                         .setQuerySequence(response.getQuerySequenceNumber())
                         .setFlowSequence(response.getFlowControlSequenceNumber());
             case AppendEntriesFailureResponse response ->

@@ -12,6 +12,7 @@ import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Reply;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -32,6 +33,7 @@ final class Queries {
     private final RequestQueue queue;
     private final Consumer<Throwable> halt;
     private final ApplyQueue applying;
+    private final Readers readers;
     /** For their confirmation, or for the rows to catch up with it. */
     private final Queue<List<RequestQueue.Request>> waiting = new ConcurrentLinkedQueue<>();
 
@@ -40,8 +42,10 @@ final class Queries {
             RaftNodeImpl node,
             RowStore rows,
             ApplyQueue applying,
+            Readers readers,
             LeaderClock clock,
             Consumer<Throwable> halt) {
+        this.readers = readers;
         this.applying = applying;
         this.context = context;
         this.node = node;
@@ -67,10 +71,7 @@ final class Queries {
                         redirect(requests);
                     } else {
                         LogPosition confirmedAt = clock.now();
-                        var _ = applying.caughtUp()
-                                .thenRunAsync(
-                                        () -> runAll(requests, confirmedAt),
-                                        context.platform().queries());
+                        var _ = applying.caughtUp().thenRunAsync(() -> runAll(requests, confirmedAt), readers);
                     }
                 });
     }
@@ -118,7 +119,7 @@ final class Queries {
             queue.answer(request, reply);
         };
         for (RequestQueue.Request request : requests.subList(1, requests.size())) {
-            context.platform().queries().execute(() -> answer.accept(request));
+            readers.execute(() -> answer.accept(request));
         }
         answer.accept(requests.getFirst());
     }
@@ -128,8 +129,8 @@ final class Queries {
             return Replies.result(snapshot.read(view -> context.machine().query(query, position, view)));
         } catch (RequestException refusal) {
             return Replies.failure(refusal.failure(), refusal.getMessage());
-        } catch (DamagedException damage) {
-            context.loop().execute(() -> halt.accept(damage));
+        } catch (DamagedException | UncheckedIOException damage) {
+            rows.setDamage(damage);
             return Replies.NOT_LEADER;
         } catch (RuntimeException | Error problem) {
             LOG.error("A query of group {} failed", context.group(), problem);

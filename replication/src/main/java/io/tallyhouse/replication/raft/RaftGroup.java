@@ -33,6 +33,8 @@ public final class RaftGroup {
     private final GroupContext context;
     private final String preferredLeader;
     private final long startNanos;
+    private final RowStore rows;
+    private final Readers readers;
     private final Timers timers;
     private final RaftNodeImpl node;
     private final Followers followers;
@@ -54,12 +56,19 @@ public final class RaftGroup {
         this.preferredLeader = preferredLeader;
         this.onHalt = onHalt;
         this.startNanos = context.platform().nanoTime();
+        this.rows = rows;
+        this.readers = new Readers(context.platform());
         this.timers = new Timers(context, this::node);
         this.followers = new Followers(context, this::node);
         this.applying = new ApplyQueue(
                 context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
         this.applier = new Applier(applying, rows.applied().getMembers(), this::node);
-        Outbox outbox = new Outbox(context, rows.applied().getGeneration(), this::node, applying, this::mayCampaign);
+        Outbox outbox = new Outbox(
+                context,
+                rows.applied().getGeneration(),
+                this::node,
+                () -> applying.isBehind() || hasDiskTrouble(),
+                this::mayCampaign);
         this.feeds = new Feeds(context, this::node, outbox, new CatchUp(context, this::node, followers));
         LogStore store = new LogStore(context, this::node, feeds);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
@@ -75,7 +84,8 @@ public final class RaftGroup {
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
         this.inbox = new Inbox(context, node, followers, applying, feeds, store);
-        this.desk = new LeaderDesk(context, node, rows, applying, followers, feeds, this::standing, this::halt);
+        this.desk =
+                new LeaderDesk(context, node, rows, applying, followers, feeds, readers, this::standing, this::halt);
     }
 
     public void start() {
@@ -169,7 +179,7 @@ public final class RaftGroup {
                 && !node.state().remoteVotingMembers().isEmpty()) {
             node.toFollower(node.state().term());
         }
-        desk.tick();
+        desk.tick(leads() && (hasDiskTrouble() || isReplayingAsLeader()));
         feeds.tick();
     }
 
@@ -183,6 +193,17 @@ public final class RaftGroup {
                 onHalt.accept(cause);
             });
         }
+    }
+
+    private boolean hasDiskTrouble() {
+        return context.log().isStalled()
+                || readers.areStalled()
+                || rows.damage().isPresent();
+    }
+
+    /** It serves nothing until its rows have reached its own term. */
+    private boolean isReplayingAsLeader() {
+        return applying.isBehind() && rows.applied().getTerm() != node.state().term();
     }
 
     private LogPoint last() {

@@ -111,22 +111,21 @@ final class Timers implements RaftNodeExecutor {
 
     /**
      * MicroRaft would stand again in the next term. Going back to a pre-vote keeps every term within one of a
-     * majority's, which recovery relies on. The wait grows, so that a slow disk cannot outlast every election.
+     * majority's, which recovery relies on. The wait grows, so that slow voters cannot outlast every election. It
+     * begins once the requests for votes have left, which is after this node's own sync.
      */
     private void scheduleEndOfCandidacy() {
         int term = node.get().state().term();
         candidacies = Math.min(candidacies + 1, MAX_CANDIDACY_FACTOR);
         long waitMs = (long) candidacies
                 * (CANDIDACY_MS + Math.floorMod(context.platform().randomLong(), CANDIDACY_MS));
-        context.loop()
-                .schedule(
-                        () -> {
-                            RaftState state = node.get().state();
-                            if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
-                                node.get().toFollower(term);
-                                node.get().runPreVote();
-                            }
-                        },
-                        Duration.ofMillis(waitMs));
+        Runnable end = () -> {
+            RaftState state = node.get().state();
+            if (state.role() == RaftRole.CANDIDATE && state.term() == term) {
+                node.get().toFollower(term);
+                node.get().runPreVote();
+            }
+        };
+        context.log().afterSync(() -> context.loop().schedule(end, Duration.ofMillis(waitMs)));
     }
 }

@@ -126,6 +126,10 @@ public final class LocalReplicas implements AutoCloseable {
                         .filter(replica -> replica.raft().isEmpty())
                         .count());
         metrics.gauge(
+                "replication.groups.damaged",
+                replicas,
+                hosted -> hosted.values().stream().filter(Replica::isDamaged).count());
+        metrics.gauge(
                 "replication.rows.bytes",
                 replicas,
                 hosted -> hosted.values().stream().mapToLong(Replica::rowBytes).sum());

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** This node's replica of one group, from hosting until it is closed: a series of {@link Session}s. Thread-safe. */
 public final class Replica {
@@ -47,6 +48,8 @@ public final class Replica {
     private static final long MAX_INBOUND_BYTES = 32 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
     private static final Duration DISK_RETRY = Duration.ofSeconds(2);
+    private static final Duration DAMAGE_RECHECK = Duration.ofSeconds(10);
+    private static final Duration OPENING_POLL = Duration.ofMillis(20);
     private static final Duration READMISSION_POLL = Duration.ofMillis(20);
 
     /** Done to a replica's files between two sessions. */
@@ -67,6 +70,15 @@ public final class Replica {
     private volatile OptionalLong scrubbedNanos = OptionalLong.empty();
     private CompletableFuture<?> filesFree;
     private boolean closed;
+    private boolean opening;
+    /** The rows have been held against their checksums since this node started. */
+    private volatile boolean checked;
+
+    private volatile @Nullable Mending mending;
+    /** The last opening of the rows met damage. */
+    private boolean unopenable;
+    /** The files have been mended since they were last open, so damage that remains is in the log. */
+    private boolean mended;
 
     /** Opens {@code directory} once {@code predecessor}, an earlier replica's closing, is complete. */
     public Replica(
@@ -85,7 +97,7 @@ public final class Replica {
     }
 
     public void start() {
-        context.loop().execute(() -> reopenAfter(() -> {}));
+        context.loop().execute(() -> reopenAfter(files.forMending()::discardIncoming));
     }
 
     public void setNodes(List<String> newNodes) {
@@ -124,7 +136,10 @@ public final class Replica {
                 current.rebuild();
                 return filesFree.thenComposeAsync(_ -> answer(fromNode, Probe.getDefaultInstance()), context.loop());
             }
-            Standing standing = current.answer(fromNode, probe);
+            Standing standing = current.answer(fromNode, probe).toBuilder()
+                    .setDamaged(isDamaged())
+                    .setUnchecked(!checked)
+                    .build();
             CompletableFuture<Standing> synced = new CompletableFuture<>();
             context.log().afterSync(() -> synced.complete(standing));
             return synced;
@@ -136,20 +151,27 @@ public final class Replica {
             return failedFuture(diskIsFull());
         }
         return Disk.submit(context.platform().disk(), () -> {
-            Session current = openSession();
             try {
-                return copySource.serve(fromNode, request, current.rows().orElseThrow(this::notOpen));
-            } catch (UncheckedIOException | DamagedException rowsFailed) {
-                // They stay failed until reopened, and a group that waits for this copy has no command to find that
-                // out.
-                context.loop().execute(() -> stopped(current, rowsFailed));
-                throw rowsFailed;
+                return copySource.serve(fromNode, request, openSession().rows().orElseThrow(this::notOpen));
+            } catch (UncheckedIOException | DamagedException problem) {
+                // Rows that have failed stay so until reopened, and a group that waits for this copy has no command to
+                // find that out.
+                withRows(rows -> rows.flush(context.log()::flushedThrough));
+                scrubbedNanos = OptionalLong.empty();
+                throw problem;
             }
         });
     }
 
+    /** Waits for rows that are still being opened. */
     public CompletableFuture<Void> vouch() {
-        return inSession(Session::vouch);
+        CompletableFuture<Void> open = new CompletableFuture<>();
+        context.loop().execute(() -> unlessOpening(() -> open.complete(null)));
+        return open.thenCompose(_ -> inSession(Session::vouch));
+    }
+
+    boolean isDamaged() {
+        return mending != null;
     }
 
     public Optional<Stoppage> stoppage() {
@@ -203,20 +225,32 @@ public final class Replica {
                 rows.flush(context.log()::flushedThrough);
             }
             rowBytes = rows.sizeBytes();
+            rows.damage().ifPresent(cause -> context.loop().execute(() -> beginMendingOf(rows, cause)));
         });
     }
 
     /** Waits for the disk, and returns how many bytes it checked: none if the rows are not open, or not due. */
     long scrubIfDue(Duration period) {
         long nowNanos = context.platform().nanoTime();
-        if (scrubbedNanos.isPresent() && nowNanos - scrubbedNanos.getAsLong() < period.toNanos()) {
+        OptionalLong last = scrubbedNanos;
+        if (last.isPresent() && nowNanos - last.getAsLong() < (isDamaged() ? DAMAGE_RECHECK : period).toNanos()) {
             return 0;
         }
         AtomicLong bytes = new AtomicLong();
         withRows(rows -> {
-            scrubbedNanos = OptionalLong.of(nowNanos);
             bytes.set(rows.sizeBytes());
-            rows.verify();
+            try {
+                rows.verify();
+                rows.setDamage(null);
+                context.loop().execute(() -> {
+                    checked = true;
+                    endMending();
+                });
+            } catch (UncheckedIOException | DamagedException problem) {
+                rows.setDamage(problem);
+                context.loop().execute(() -> beginMendingOf(rows, problem));
+            }
+            scrubbedNanos = OptionalLong.of(nowNanos);
         });
         return bytes.get();
     }
@@ -241,6 +275,7 @@ public final class Replica {
                         _ -> {
                             closed = true;
                             endSession();
+                            endMending();
                             return filesFree;
                         },
                         context.loop());
@@ -285,7 +320,25 @@ public final class Replica {
         reopenAfter(files::setRowsAside);
     }
 
-    /** Damage and removal are mended by rejoining. A disk may get better. Any other error would only recur. */
+    void installMended() {
+        endMending();
+        unlessOpening(() -> {
+            mended = true;
+            scrubbedNanos = OptionalLong.empty();
+            reopenAfter(() -> StoredReplica.mend(context.log(), files.forMending()));
+        });
+    }
+
+    /** No peer's rows reach this log, so it is of no more use. A member that never answered would hold up a rebuild. */
+    void abandonIfUnopenable() {
+        if (unopenable && !opening) {
+            LOG.error("Setting the damaged rows of group {} aside", context.group());
+            endMending();
+            reopenAfter(() -> StoredReplica.abandon(context, files));
+        }
+    }
+
+    /** Removal is mended by rejoining, and damage by a copy. A disk may get better. Any other error would only recur. */
     void stopped(Session which, Throwable cause) {
         if (!which.equals(session)) {
             return;
@@ -293,9 +346,6 @@ public final class Replica {
         if (cause instanceof RemovedException) {
             LOG.info("Group {} removed this replica, which can rejoin as a new member", context.group());
             reopenAfter(() -> StoredReplica.reincarnate(context, true));
-        } else if (DamagedException.caused(cause)) {
-            LOG.error("Setting the damaged rows of group {} aside", context.group(), cause);
-            reopenAfter(files::setRowsAside);
         } else {
             endSession();
             halted(cause);
@@ -307,19 +357,25 @@ public final class Replica {
             return;
         }
         endSession();
+        opening = true;
         filesFree = filesFree
                 .thenCompose(_ -> Disk.submit(context.platform().disk(), () -> {
                     step.run();
                     return StoredReplica.open(context, files);
                 }))
                 .thenComposeAsync(this::opened, context.loop())
-                .exceptionally(problem -> {
-                    halted(problem);
-                    return null;
-                });
+                .exceptionallyAsync(
+                        problem -> {
+                            failedToOpen(problem);
+                            return null;
+                        },
+                        context.loop());
     }
 
     private CompletableFuture<Void> opened(Optional<StoredReplica> stored) {
+        opening = false;
+        unopenable = false;
+        mended = false;
         Session next = new Session(this, context, stored.orElse(null), new Copier(context, files, pace));
         if (closed) {
             return next.end();
@@ -338,14 +394,77 @@ public final class Replica {
         }
     }
 
+    private void failedToOpen(Throwable cause) {
+        opening = false;
+        unopenable = DamagedException.caused(cause);
+        if (unopenable && mended) {
+            abandonIfUnopenable();
+            return;
+        }
+        if (isOfTheDisk(cause) && !context.disks().ownIsFull()) {
+            beginMending(cause);
+        }
+        halted(cause);
+    }
+
+    private void beginMendingOf(RowStore rows, Throwable cause) {
+        if (Optional.ofNullable(session).flatMap(Session::rows).equals(Optional.of(rows))
+                && rows.damage().isPresent()) {
+            beginMending(cause);
+        }
+    }
+
+    private void beginMending(Throwable cause) {
+        if (mending == null && !closed) {
+            LOG.atLevel(DamagedException.caused(cause) ? Level.ERROR : Level.WARN)
+                    .setCause(cause)
+                    .log(
+                            "The rows of group {} are damaged, and are kept until a peer's have been copied",
+                            context.group());
+            Mending begun = new Mending(this, context, new Copier(context, files.forMending(), pace));
+            mending = begun;
+            begun.round();
+        }
+    }
+
+    private void endMending() {
+        Mending current = mending;
+        mending = null;
+        if (current != null) {
+            filesFree = CompletableFuture.allOf(filesFree, current.end());
+        }
+    }
+
+    private void unlessOpening(Runnable task) {
+        if (opening) {
+            context.loop().schedule(() -> unlessOpening(task), OPENING_POLL);
+        } else {
+            task.run();
+        }
+    }
+
+    private static boolean isOfTheDisk(Throwable cause) {
+        return Throwables.getCausalChain(cause).stream().anyMatch(IOException.class::isInstance);
+    }
+
     private void halted(Throwable cause) {
-        if (context.log().isFailing()
-                || Throwables.getCausalChain(cause).stream().anyMatch(IOException.class::isInstance)) {
+        if (DamagedException.caused(cause)) {
+            beginMending(cause);
+        }
+        if (context.log().isFailing() || isOfTheDisk(cause) || DamagedException.caused(cause)) {
+            scrubbedNanos = OptionalLong.empty();
             LOG.warn(
                     "The replica of group {} will try its disk again: {}",
                     context.group(),
                     Throwables.getRootCause(cause).toString());
-            context.loop().schedule(() -> reopenAfter(() -> {}), DISK_RETRY);
+            context.loop()
+                    .schedule(
+                            () -> {
+                                if (session == null && !opening) {
+                                    reopenAfter(() -> {});
+                                }
+                            },
+                            DISK_RETRY);
         } else {
             LOG.error("The replica of group {} has halted, until this node is restarted", context.group(), cause);
             context.metrics().counter("replication.halts").increment();

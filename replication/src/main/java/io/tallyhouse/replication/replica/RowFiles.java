@@ -3,6 +3,7 @@ package io.tallyhouse.replication.replica;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Members;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,10 +15,21 @@ import java.util.Optional;
 final class RowFiles {
     private final Path directory;
     private final Databases databases;
+    private final Path incoming;
 
     RowFiles(Path directory, Databases databases) {
+        this(directory, databases, "incoming");
+    }
+
+    private RowFiles(Path directory, Databases databases, String incoming) {
+        this.incoming = directory.resolve(incoming);
         this.directory = directory;
         this.databases = databases;
+    }
+
+    /** The same files, with another place for an incoming copy, which {@link #open} leaves alone. */
+    RowFiles forMending() {
+        return new RowFiles(directory, databases, "mending");
     }
 
     /** Finishes a swap that was prepared or cut short. Empty if there are no rows. */
@@ -25,7 +37,7 @@ final class RowFiles {
         Path rows = directory.resolve("rows");
         Disk.createDirectories(directory);
         Disk.deleteTree(outgoing());
-        Disk.deleteTree(incoming());
+        Disk.deleteTree(incoming);
         if (Files.exists(ready())) {
             Disk.deleteTree(rows);
             Disk.rename(ready(), rows);
@@ -39,9 +51,19 @@ final class RowFiles {
 
     /** An empty directory for rows that {@link #accept} may make this replica's. */
     Path beginIncoming() throws IOException {
-        Disk.deleteTree(incoming());
-        Disk.createDirectories(incoming());
-        return incoming();
+        discardIncoming();
+        Disk.createDirectories(incoming);
+        return incoming;
+    }
+
+    void discardIncoming() throws IOException {
+        Disk.deleteTree(incoming);
+    }
+
+    Applied appliedByIncoming() {
+        RowStore rows = RowStore.open(incoming, databases);
+        rows.closeNow();
+        return rows.applied();
     }
 
     void found(Members founders) throws IOException {
@@ -49,20 +71,20 @@ final class RowFiles {
     }
 
     void verifyIncoming() {
-        RowStore.verify(incoming(), databases);
+        RowStore.verify(incoming, databases);
     }
 
     void accept() throws IOException {
-        Disk.sync(incoming());
-        Disk.rename(incoming(), ready());
+        Disk.sync(incoming);
+        Disk.rename(incoming, ready());
     }
 
     /** Rows first take names that {@link #open} discards, since half of them would pass for damage after a crash. */
     void delete() throws IOException {
         for (Path rows : List.of(ready(), directory.resolve("rows"))) {
-            Disk.deleteTree(incoming());
+            Disk.deleteTree(incoming);
             if (Files.exists(rows)) {
-                Disk.rename(rows, incoming());
+                Disk.rename(rows, incoming);
             }
         }
         Disk.deleteTree(directory);
@@ -70,10 +92,6 @@ final class RowFiles {
 
     Path outgoing() {
         return directory.resolve("outgoing");
-    }
-
-    private Path incoming() {
-        return directory.resolve("incoming");
     }
 
     private Path ready() {

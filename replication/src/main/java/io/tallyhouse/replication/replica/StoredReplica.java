@@ -1,7 +1,6 @@
 package io.tallyhouse.replication.replica;
 
 import io.tallyhouse.replication.log.GroupLog;
-import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.LogPoints;
 import io.tallyhouse.replication.rows.RowStore;
@@ -24,7 +23,7 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredReplica.class);
     private static final long REPLAY_STEP_BYTES = 4 << 20;
 
-    /** Empty if there are no usable rows. A replica that has lost anything gets a new incarnation. */
+    /** Empty if there are no rows. A replica that has lost anything gets a new incarnation. */
     static Optional<StoredReplica> open(GroupContext context, RowFiles files) throws IOException {
         GroupLog log = context.log();
         log.syncNow();
@@ -36,13 +35,7 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
             }
         } catch (IOException | RuntimeException | Error problem) {
             rows.ifPresent(RowStore::closeNow);
-            if (!DamagedException.caused(problem)) {
-                throw problem;
-            }
-            LOG.error("Setting the damaged rows of group {} aside", context.group(), problem);
-            // Before the first election there is no history, and claiming one would keep the group from being founded.
-            reincarnate(context, log.state().getTerm() > 0);
-            files.setRowsAside();
+            throw problem;
         }
         if (log.state().getIncarnation() == 0 || log.state().getHasHistory()) {
             reincarnate(context, log.state().getHasHistory());
@@ -58,6 +51,30 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
                         .setHasHistory(hasHistory)
                         .build());
         context.log().syncNow();
+    }
+
+    /** Gives up rows that cannot be opened, and with them the member. */
+    static void abandon(GroupContext context, RowFiles files) throws IOException {
+        // Before the first election there is no history, and claiming one would keep the group from being founded.
+        reincarnate(context, context.log().state().getTerm() > 0);
+        files.setRowsAside();
+    }
+
+    /** Takes the incoming copy in place of closed rows, if the log has all that the member knew beyond that copy. */
+    static void mend(GroupLog log, RowFiles files) throws IOException {
+        Applied copy = files.appliedByIncoming();
+        long index = copy.getIndex();
+        boolean fits = index >= log.state().getFlushedIndex()
+                ? copy.getTerm() >= log.termAt(Math.min(index, log.lastIndex()))
+                : log.firstIndex() <= index + 1
+                        && log.lastIndex() >= log.state().getFlushedIndex()
+                        && (index == 0 || log.termAt(index) == copy.getTerm());
+        if (fits) {
+            log.update(state -> state.setFlushedIndex(Math.min(index, state.getFlushedIndex())));
+            log.syncNow();
+            files.accept();
+            files.setRowsAside();
+        }
     }
 
     void describe(Standing.Builder standing) {

@@ -119,7 +119,8 @@ public final class ReplicaControl implements Replicas {
                         transport,
                         voters.stream().map(Member::getNode).toList(),
                         Probe.newBuilder().setGroup(group).build())
-                .thenApply(answers -> Attendance.of(voters, answers).isWhole());
+                .thenApply(answers -> Attendance.of(voters, answers).isWhole()
+                        && answers.stream().noneMatch(answer -> answer.getUnchecked() || answer.getDamaged()));
     }
 
     private static Status status(Standing leader, boolean healthy) {

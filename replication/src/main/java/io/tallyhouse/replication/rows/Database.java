@@ -30,8 +30,8 @@ public interface Database {
     /** Makes a consistent copy in a new directory. */
     void checkpoint(Path directory);
 
-    /** Reads every block against its checksum. */
-    void verify();
+    /** Reads every block against its checksum, and runs {@code betweenFiles}, which may throw to end the check. */
+    void verify(Runnable betweenFiles);
 
     void close();
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.FlushWatch;
 import io.tallyhouse.replication.WritableRows;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -12,6 +13,7 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /** One group's RocksDB, with its own log off. */
 final class RocksDatabase implements Database {
@@ -93,11 +95,19 @@ final class RocksDatabase implements Database {
     }
 
     @Override
-    public void verify() {
-        try {
-            database.verifyChecksum();
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
+    public void verify(Runnable betweenFiles) {
+        for (String file : liveFiles()) {
+            betweenFiles.run();
+            try (Options options = new Options();
+                    SstFileReader reader = new SstFileReader(options)) {
+                reader.open(file);
+                reader.verifyChecksum();
+            } catch (RocksDBException problem) {
+                // A compaction may have replaced the file meanwhile.
+                if (liveFiles().contains(file)) {
+                    throw RocksErrors.unchecked(problem);
+                }
+            }
         }
     }
 
@@ -131,5 +141,11 @@ final class RocksDatabase implements Database {
         database.close();
         rows.close();
         readOptions.close();
+    }
+
+    private List<String> liveFiles() {
+        return database.getLiveFilesMetaData().stream()
+                .map(file -> file.path() + file.fileName())
+                .toList();
     }
 }

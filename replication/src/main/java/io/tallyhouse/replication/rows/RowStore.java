@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -47,6 +48,8 @@ public final class RowStore {
     private @Nullable RuntimeException storeFailure;
 
     private boolean closed;
+    private volatile boolean closing;
+    private volatile @Nullable Throwable damage;
 
     private RowStore(Database database) {
         this.database = database;
@@ -178,11 +181,24 @@ public final class RowStore {
         }
     }
 
-    /** Reads every stored block against its checksum, while the rows serve. */
+    /** Why a read has failed, if one has. The other rows go on serving. */
+    public Optional<Throwable> damage() {
+        return Optional.ofNullable(damage);
+    }
+
+    public void setDamage(@Nullable Throwable cause) {
+        damage = cause;
+    }
+
+    /** Reads every stored block against its checksum, while the rows serve. It gives way to {@link #close}. */
     public void verify() {
         use();
         try {
-            database.verify();
+            database.verify(() -> {
+                if (closing) {
+                    throw Failure.UNAVAILABLE.because("the replica has stopped");
+                }
+            });
         } finally {
             release();
         }
@@ -202,6 +218,7 @@ public final class RowStore {
 
     /** Flushes and closes on {@code disk}, once the snapshots, flushes and copies under way are done. */
     public CompletableFuture<Void> close(Executor disk) {
+        closing = true;
         release();
         return unused.thenRunAsync(this::closeNow, disk);
     }

@@ -191,7 +191,8 @@ class SharedLogTest {
                         throw new IOException("no space");
                     }
                 },
-                Runnable::run);
+                Runnable::run,
+                System::nanoTime);
         List<Long> durable = new ArrayList<>();
         for (long runId : List.of(1L, 2L)) {
             writer.afterSync(

@@ -48,6 +48,15 @@ class RowsTest {
     }
 
     @Test
+    void aCheckGivesWayToAStop() {
+        try (RowSnapshot _ = store.snapshot()) {
+            var _ = store.close(_ -> {});
+
+            assertThatThrownBy(store::verify).hasMessageContaining("has stopped");
+        }
+    }
+
+    @Test
     void randomCommandsSeeTheSameRowsInBoth() {
         MemoryRows model = new MemoryRows();
         for (int seed = 0; seed < 1000; seed++) {

@@ -125,6 +125,11 @@ public final class Machine {
         drive.flipBit();
     }
 
+    void spoilFirstLogSegment() {
+        damaged = true;
+        drive.makeUnreadable("replicas/log/0000000000000000000.log");
+    }
+
     boolean mayHaveDamage() {
         return damaged;
     }

@@ -52,6 +52,11 @@ public final class Drive {
         }
     }
 
+    /** As a bad sector does. */
+    public void makeUnreadable(String file) {
+        ((FileBytes) find(mount(() -> true).resolve(file))).makeUnreadable();
+    }
+
     public void setFreeBytes(long bytes) {
         freeBytes = bytes;
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.simulation.disk;
 
 import io.tallyhouse.simulation.world.Chance;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ final class FileBytes implements Inode {
     private byte[] bytes = {};
     private int size;
     private int syncedSize;
+    private boolean unreadable;
 
     FileBytes(boolean inMemory) {
         this.inMemory = inMemory;
@@ -30,7 +32,10 @@ final class FileBytes implements Inode {
         return size;
     }
 
-    int read(ByteBuffer into, int offset) {
+    int read(ByteBuffer into, int offset) throws IOException {
+        if (unreadable) {
+            throw new IOException("Input/output error");
+        }
         if (offset >= size) {
             return -1;
         }
@@ -50,6 +55,10 @@ final class FileBytes implements Inode {
         from.get(bytes, offset, length);
         size = Math.max(size, offset + length);
         return length;
+    }
+
+    void makeUnreadable() {
+        unreadable = true;
     }
 
     void flipBit(Chance chance) {

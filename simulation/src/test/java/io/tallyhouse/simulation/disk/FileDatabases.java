@@ -115,7 +115,7 @@ public record FileDatabases(Chance chance) implements Databases {
         }
 
         @Override
-        public void verify() {
+        public void verify(Runnable betweenFiles) {
             RowFile.read(directory, new VersionedRows().at(0));
         }
 
