@@ -80,9 +80,12 @@ final class Balancer {
         }
     }
 
+    /** A member that is to go is first replaced. A newcomer that became one more copy would leave it no successor. */
     private void grow(int group) {
         Assignment assignment = groups.get(group);
-        if (!assignment.isMoving() && assignment.members().size() < Founding.REPLICAS) {
+        if (!assignment.isMoving()
+                && assignment.members().size() < Founding.REPLICAS
+                && assignment.members().stream().allMatch(member -> node(member).isActive())) {
             successor(group, null).ifPresent(next -> move(group, null, next));
         }
     }

@@ -1,11 +1,16 @@
 package io.tallyhouse.cluster;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Replicas;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,8 +29,14 @@ import org.slf4j.LoggerFactory;
 record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local) {
     private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
 
+    /** A replica reports a stoppage only once that has outlasted an ordinary start. */
+    private static final Duration VERDICT_WITHIN = Duration.ofSeconds(8);
+
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
     /** The root, the shards in order, and then the store. */
     List<RebuildPlan> plan() {
+        awaitVerdicts();
         List<CompletableFuture<Optional<RebuildPlan>>> asked = new ArrayList<>();
         groups().forEach(group -> asked.add(replicas.planRebuild(group)));
         asked.add(local.get().planStoreRebuild());
@@ -42,6 +53,13 @@ record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local
                                 .formatted(plan.part()));
             }
             wanted.add(plan.part());
+        }
+        if (accepted.containsKey(PartNames.STORE)
+                && wanted.contains(PartNames.STORE)
+                && !accepted.keySet().containsAll(wanted)) {
+            throw Failure.CONFLICT.because(
+                    "the plan that was confirmed lacks %s, which the store cannot be rebuilt without; nothing was rebuilt"
+                            .formatted(PartNames.together(Sets.difference(wanted, accepted.keySet()))));
         }
         wanted.retainAll(accepted.keySet());
         Map<String, CompletableFuture<Optional<RebuildPlan>>> begun = new LinkedHashMap<>();
@@ -74,6 +92,25 @@ record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local
                     first);
         }
         return done;
+    }
+
+    /** Waits until each group either has a leader or is stopped. */
+    private void awaitVerdicts() {
+        List<Integer> undecided = groups().boxed().toList();
+        for (Stopwatch waited = Stopwatch.createStarted();
+                !undecided.isEmpty() && waited.elapsed().compareTo(VERDICT_WITHIN) < 0;
+                Uninterruptibles.sleepUninterruptibly(PAUSE)) {
+            Map<Integer, CompletableFuture<Boolean>> asked = Maps.toMap(undecided, this::hasVerdict);
+            undecided = List.copyOf(
+                    Maps.filterValues(asked, verdict -> !Futures.await(verdict)).keySet());
+        }
+    }
+
+    private CompletableFuture<Boolean> hasVerdict(int group) {
+        return replicas.planRebuild(group)
+                .thenCompose(plan -> plan.isPresent()
+                        ? CompletableFuture.completedFuture(true)
+                        : replicas.status(group).thenApply(Optional::isPresent));
     }
 
     private IntStream groups() {

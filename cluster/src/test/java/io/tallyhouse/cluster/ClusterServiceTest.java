@@ -181,6 +181,23 @@ class ClusterServiceTest {
     }
 
     @Test
+    void aPlanThatIsAskedForJustAfterTheStartNamesEveryStoppedGroup() throws Exception {
+        shards = 2;
+        start("n1", "n2", "n3");
+        awaitLeaders("n1", "n2");
+        stopAll();
+        for (String id : List.of("n2", "n3")) {
+            MoreFiles.deleteRecursively(directory.resolve(id), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        start("n1", "n2", "n3");
+        clusters.get("n1").attach(new FitParts());
+
+        assertThat(clusters.get("n1").admin().planRebuild())
+                .extracting(RebuildPlan::part)
+                .containsExactly("root", "shard 1", "shard 2");
+    }
+
+    @Test
     void aDeadNodeIsShownAsOutAndCanThenBeReplaced() throws Exception {
         configured = Nodes.numbered(4, 7000);
         start("n1", "n2", "n3", "n4");

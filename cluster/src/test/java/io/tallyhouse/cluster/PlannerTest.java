@@ -76,6 +76,19 @@ class PlannerTest {
         assertThat(moves).isEqualTo(topology.assignments().count());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aNodeOfAClusterWithFewerThanThreeIsReplacedToo(int size) {
+        found(Nodes.numbered(size, 1));
+        topology = topology.with(Nodes.numbered(size + 1, 1).getLast());
+        setState("n1", ClusterNode.State.LEAVING);
+        settle();
+
+        assertThat(topology.removed()).containsExactly("n1");
+        assertThat(topology.assignments())
+                .allSatisfy(group -> assertThat(group.members()).hasSize(size));
+    }
+
     @Test
     void aNodeLeavesOnlyWhenItsQueriesHaveEnded() {
         found(Nodes.numbered(4, 1));

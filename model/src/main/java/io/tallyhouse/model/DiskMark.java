@@ -51,17 +51,37 @@ public final class DiskMark implements Closeable {
 
     /** Empty after a reboot. */
     public OptionalLong stamp() throws IOException {
-        ByteBuffer mark = ByteBuffer.allocate(Long.BYTES);
-        return file.read(mark, 0) == Long.BYTES ? OptionalLong.of(mark.getLong(0)) : OptionalLong.empty();
+        return read(0);
     }
 
     /** Stamps must never repeat or fall, even across a recovery. */
     public void moveTo(long stamp) throws IOException {
-        file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, stamp), 0);
+        write(0, stamp);
+    }
+
+    /** One of the numbers that the owner keeps beside the stamp; zero if it was never set. */
+    public long note(int number) throws IOException {
+        return read(number + 1).orElse(0);
+    }
+
+    /** Only once there is a stamp. */
+    public void setNote(int number, long value) throws IOException {
+        write(number + 1, value);
     }
 
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private OptionalLong read(long slot) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
+        return file.read(bytes, slot * Long.BYTES) == Long.BYTES
+                ? OptionalLong.of(bytes.getLong(0))
+                : OptionalLong.empty();
+    }
+
+    private void write(long slot, long value) throws IOException {
+        file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, value), slot * Long.BYTES);
     }
 }

@@ -35,10 +35,13 @@ record StatusReport(ClusterStatus status) {
 
     boolean isWell() {
         return status.stopped().isEmpty()
-                && groups().allMatch(Shard::healthy)
+                && groups().allMatch(
+                                shard -> shard.healthy() && shard.movingTo().isEmpty())
+                && status.movingPlacementGroups() == 0
                 && status.nodes().stream()
-                        .allMatch(
-                                node -> troubles(node).isEmpty() || node.state().equals("drained"));
+                        .allMatch(node ->
+                                (node.state().equals("active") && troubles(node).isEmpty())
+                                        || node.state().equals("drained"));
     }
 
     List<String> lines(boolean everyShard) {

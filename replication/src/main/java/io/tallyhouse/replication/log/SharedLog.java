@@ -80,7 +80,7 @@ public final class SharedLog implements Closeable {
         writer = new LogWriter(end, this::store, platform.logWriter(), platform::nanoTime);
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
         RunMark.Verdict verdict = mark.judge(runIds, end);
-        beginRun(verdict);
+        beginRun(verdict, runIds, end);
         proven = verdict == RunMark.Verdict.CURRENT
                 && !groups.isEmpty()
                 && groups.values().stream().noneMatch(group -> group.state().getRecovering());
@@ -150,11 +150,12 @@ public final class SharedLog implements Closeable {
      * The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. On an
      * empty or old disk it stays until a group runs, so that the right disk can still be put back.
      */
-    private void beginRun(RunMark.Verdict verdict) throws IOException {
+    private void beginRun(RunMark.Verdict verdict, SequencedSet<Long> runIds, long end) throws IOException {
         boolean isOld = verdict == RunMark.Verdict.OLD;
-        for (GroupLog group : groups.values()) {
-            if (verdict != RunMark.Verdict.CURRENT && group.state().getIncarnation() != 0) {
-                group.update(state -> state.setRecovering(true).setKnownOld(isOld || state.getKnownOld()));
+        for (Map.Entry<Integer, GroupLog> group : groups.entrySet()) {
+            if (verdict != RunMark.Verdict.CURRENT && group.getValue().state().getIncarnation() != 0) {
+                boolean missed = isOld && mark.showsOld(group.getKey(), runIds, end);
+                group.getValue().update(state -> state.setRecovering(true).setKnownOld(missed || state.getKnownOld()));
             }
         }
         recordRun();
@@ -181,11 +182,11 @@ public final class SharedLog implements Closeable {
     }
 
     private GroupLog groupLog(int group, GroupRecords records) {
-        return new GroupLog(group, records, writer, segments, platform::nanoTime, this::takeIntoUse);
+        return new GroupLog(group, records, writer, segments, platform::nanoTime, () -> takeIntoUse(group));
     }
 
-    private void takeIntoUse() {
-        mark.confirm();
+    private void takeIntoUse(int group) {
+        mark.confirm(group);
         movesMark = true;
     }
 }

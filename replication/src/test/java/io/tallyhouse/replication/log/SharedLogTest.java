@@ -167,6 +167,30 @@ class SharedLogTest {
         assertThat(log.group(1).state().getRecovering()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRightDiskIsOldOnlyForTheGroupsThatRanWithoutIt(boolean rebooted) throws IOException {
+        for (int group : List.of(1, 2)) {
+            log.group(group).update(state -> state.setIncarnation(7));
+            append(group, 1, 3);
+        }
+        log.close();
+        Files.move(directory, parent.resolve("right"));
+        if (rebooted) {
+            Files.delete(DiskMark.fileFor(directory));
+        }
+        open();
+        append(1, 1, 1);
+        log.close();
+        Disk.deleteTree(directory);
+        Files.move(parent.resolve("right"), directory);
+        open();
+
+        assertThat(log.group(1).state().getKnownOld()).isTrue();
+        assertThat(log.group(2).state().getKnownOld()).isFalse();
+        assertThat(log.group(2).state().getRecovering()).isTrue();
+    }
+
     @Test
     void anUnknownFormatIsRefusedAndLeftAlone() throws IOException {
         Files.write(
