@@ -171,8 +171,10 @@ public final class ClusterService implements Cluster, AutoCloseable {
         if (!roles.equals(configured.roles())) {
             throw new IllegalArgumentException("node %s cannot change its roles, which are %s".formatted(self, roles));
         }
-        watch(_ ->
-                reconciler.follow(keeper.topology().groups(), keeper.topology().openShards()));
+        watch(_ -> reconciler.follow(
+                keeper.topology().groups(),
+                keeper.topology().openShards(),
+                keeper.topology().established()));
         LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest);
         repeat(ROUND, this::beat);
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);

@@ -45,6 +45,8 @@ final class Controller {
         }
         if (now.version() > 0 && !now.identity().isKnown()) {
             root.replace(now.withIdentity(ClusterIdentity.draw(false)));
+        } else if (now.version() > 0 && !now.established() && everyShardHasALeader(now)) {
+            root.replace(now.asEstablished());
         } else if (now.version() > 0) {
             Topology next = planner.next(now, advanceGroups(now));
             if (!next.equals(now) && root.replace(next)) {
@@ -52,6 +54,11 @@ final class Controller {
                 report("placement groups", now.placementGroups(), next.placementGroups());
             }
         }
+    }
+
+    private boolean everyShardHasALeader(Topology now) {
+        return IntStream.rangeClosed(1, now.openShards()).mapToObj(replicas::status).toList().stream()
+                .allMatch(status -> Futures.await(status).isPresent());
     }
 
     private void callOffMovesNotIn(Topology now) {

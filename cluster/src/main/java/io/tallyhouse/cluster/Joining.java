@@ -79,7 +79,7 @@ record Joining(
     /** A disk that has been in a cluster founds no other. It has only lost its copy of the map. */
     private Optional<String> askRootGroup() {
         Topology proposal = Founding.firstMap(configured, settings).withIdentity(ClusterIdentity.draw(true));
-        reconciler.follow(proposal.groups().subList(0, 1), 0);
+        reconciler.follow(proposal.groups().subList(0, 1), 0, false);
         try {
             if (root.keeper().belongsToACluster()) {
                 root.latest();

@@ -29,12 +29,15 @@ final class Reconciler {
         this.machines = machines;
     }
 
-    synchronized void follow(List<Assignment> groups, int openShards) {
+    synchronized void follow(List<Assignment> groups, int openShards, boolean established) {
         for (int group = 0; group < groups.size(); group++) {
             Assignment assignment = groups.get(group);
             // Founding waits for every node in the list, so one that is being replaced must be left out.
             List<String> nodes = group > openShards ? assignment.target() : assignment.everyone();
             boolean first = seen.add(group);
+            if (established && group <= openShards) {
+                replicas.forbidFounding(group);
+            }
             replicas.route(group, nodes);
             if (nodes.contains(self)) {
                 unwanted.remove(group);

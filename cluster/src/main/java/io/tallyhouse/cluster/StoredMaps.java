@@ -33,6 +33,7 @@ final class StoredMaps {
         }
         return new Topology(
                 new ClusterIdentity(map.getClusterId(), map.getFoundedWithId()),
+                map.getEstablished(),
                 map.getVersion(),
                 Lists.transform(map.getNodesList(), StoredMaps::toNode),
                 Lists.transform(map.getGroupsList(), StoredMaps::toAssignment),
@@ -55,6 +56,7 @@ final class StoredMaps {
                 .setFormatVersion(FORMAT_VERSION)
                 .setClusterId(topology.identity().id())
                 .setFoundedWithId(topology.identity().sinceFounding())
+                .setEstablished(topology.established())
                 .setVersion(topology.version())
                 .addAllNodes(Lists.transform(topology.nodes(), StoredMaps::toStored))
                 .addAllGroups(Lists.transform(topology.groups(), StoredMaps::toStored))

@@ -10,12 +10,14 @@ import java.util.stream.Stream;
 /**
  * The whole of the root group's state, of which a {@link ClusterMap} is the part that other modules see.
  *
+ * @param established whether the root and the first shards have all run; a later shard has once it is open
  * @param groups the root group, then each shard
  * @param openShards how many shards may be used; later ones are still being founded
  * @param removed ids that are never used again, so that a removed node cannot come back as another
  */
 record Topology(
         ClusterIdentity identity,
+        boolean established,
         long version,
         List<ClusterNode> nodes,
         List<Assignment> groups,
@@ -23,7 +25,8 @@ record Topology(
         List<Assignment> placementGroups,
         List<String> removed) {
     /** What a node knows before it has heard from any other. */
-    static final Topology NONE = new Topology(ClusterIdentity.NONE, 0, List.of(), List.of(), 0, List.of(), List.of());
+    static final Topology NONE =
+            new Topology(ClusterIdentity.NONE, false, 0, List.of(), List.of(), 0, List.of(), List.of());
 
     Topology {
         nodes = List.copyOf(nodes);
@@ -65,7 +68,7 @@ record Topology(
     }
 
     Topology asNextVersion() {
-        return new Topology(identity, nextVersion(), nodes, groups, openShards, placementGroups, removed);
+        return new Topology(identity, established, nextVersion(), nodes, groups, openShards, placementGroups, removed);
     }
 
     /** Adds the node, or replaces the one with its id. */
@@ -73,24 +76,29 @@ record Topology(
         List<ClusterNode> changed = Stream.concat(othersThan(node.id()).stream(), Stream.of(node))
                 .sorted(Comparator.comparing(ClusterNode::id))
                 .toList();
-        return new Topology(identity, version, changed, groups, openShards, placementGroups, removed);
+        return new Topology(identity, established, version, changed, groups, openShards, placementGroups, removed);
     }
 
     Topology withIdentity(ClusterIdentity drawn) {
-        return new Topology(drawn, version, nodes, groups, openShards, placementGroups, removed);
+        return new Topology(drawn, established, version, nodes, groups, openShards, placementGroups, removed);
+    }
+
+    Topology asEstablished() {
+        return new Topology(identity, true, version, nodes, groups, openShards, placementGroups, removed);
     }
 
     Topology without(String node) {
         List<String> gone = Stream.concat(removed.stream(), Stream.of(node)).toList();
-        return new Topology(identity, version, othersThan(node), groups, openShards, placementGroups, gone);
+        return new Topology(
+                identity, established, version, othersThan(node), groups, openShards, placementGroups, gone);
     }
 
     Topology withGroups(List<Assignment> changed, int open) {
-        return new Topology(identity, version, nodes, changed, open, placementGroups, removed);
+        return new Topology(identity, established, version, nodes, changed, open, placementGroups, removed);
     }
 
     Topology withPlacementGroups(List<Assignment> changed) {
-        return new Topology(identity, version, nodes, groups, openShards, changed, removed);
+        return new Topology(identity, established, version, nodes, groups, openShards, changed, removed);
     }
 
     private List<ClusterNode> othersThan(String id) {

@@ -3,6 +3,7 @@ package io.tallyhouse.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
@@ -30,6 +31,7 @@ import io.tallyhouse.transport.Transport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +200,34 @@ class ClusterServiceTest {
     }
 
     @Test
+    void aGroupThatHasLostEveryDiskStaysStoppedUntilItIsRebuiltFromNothing() throws Exception {
+        configured = Nodes.numbered(4, 7000);
+        shards = 1;
+        start("n1", "n2", "n3", "n4");
+        awaitEstablished();
+        stop("n1", "n2", "n3");
+        for (String id : List.of("n1", "n2", "n3")) {
+            MoreFiles.deleteRecursively(directory.resolve(id), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        start("n1", "n2", "n3");
+        ClusterService survivor = clusters.get("n4");
+        survivor.attach(new FitParts());
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(survivor.admin().planRebuild())
+                        .extracting(RebuildPlan::part, RebuildPlan::sources)
+                        .containsExactly(tuple("root", List.of()), tuple("shard 1", List.of())));
+        assertThat(survivor.stoppedAnywhere()).singleElement().asString().contains("empty or old");
+
+        survivor.admin().rebuild(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH));
+
+        awaitLeaders("n1");
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> survivor.latestMap().version() > 1_000_000);
+        assertThat(survivor.map().nodes()).hasSize(4);
+    }
+
+    @Test
     void aDeadNodeIsShownAsOutAndCanThenBeReplaced() throws Exception {
         configured = Nodes.numbered(4, 7000);
         start("n1", "n2", "n3", "n4");
@@ -241,7 +271,7 @@ class ClusterServiceTest {
         start("n3");
 
         await().atMost(PATIENCE).until(() -> seen.size() == 2);
-        assertThat(seen).extracting(ClusterMap::version).containsExactly(1L, 2L);
+        assertThat(seen).extracting(ClusterMap::version).containsExactly(2L, 3L);
         assertThat(seen.getLast().nodes())
                 .extracting(ClusterNode::peerAddress)
                 .containsExactly("n1:7000", "n2:7000", "n3:9000");
@@ -271,6 +301,7 @@ class ClusterServiceTest {
     @Test
     void aNodeWithoutAMapGetsOneThoughAllThatItsConfigurationNamesAreGone() throws Exception {
         start("n1", "n2", "n3");
+        awaitEstablished();
         stop("n3");
         Files.delete(directory.resolve("n3/cluster/map"));
         configured = List.of(configured.getLast(), Nodes.node("gone", 7000, Set.of(Role.values())));
@@ -295,6 +326,7 @@ class ClusterServiceTest {
     @Test
     void anOperatorsMistakesAreRefused() throws Exception {
         start("n1", "n2", "n3");
+        awaitEstablished();
         ClusterAdmin admin = clusters.get("n2").admin();
         ClusterNode first = configured.getFirst();
 
@@ -311,7 +343,7 @@ class ClusterServiceTest {
         assertThatThrownBy(() -> admin.setState("n9", ClusterNode.State.LEAVING))
                 .hasMessageContaining("no node n9");
         assertThatThrownBy(() -> admin.setShardCount(5)).hasMessageContaining("none can be removed");
-        assertThat(clusters.get("n2").latestMap().version()).isOne();
+        assertThat(clusters.get("n2").latestMap().version()).isEqualTo(2);
     }
 
     @Test
@@ -335,6 +367,13 @@ class ClusterServiceTest {
         assertThatThrownBy(() -> start("n1")).hasMessageContaining("cannot change its roles");
     }
 
+    /** The second version of the map records that every group has run. */
+    private void awaitEstablished() {
+        await().atMost(PATIENCE)
+                .until(() -> clusters.values().stream()
+                        .allMatch(cluster -> cluster.map().version() >= 2));
+    }
+
     private void awaitLeaders(String... byShard) {
         await().atMost(PATIENCE).untilAsserted(() -> {
             ClusterStatus status = clusters.get("n1").status();
@@ -344,6 +383,7 @@ class ClusterServiceTest {
                     .extracting(shard -> shard.leader().orElseThrow())
                     .containsExactly(byShard);
         });
+        awaitEstablished();
     }
 
     /** Any other failure would have been logged as an error. */

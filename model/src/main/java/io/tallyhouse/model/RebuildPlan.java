@@ -7,7 +7,7 @@ import java.util.List;
  * How a part that lost a majority of its disks would go on.
  *
  * @param part named as in {@link Stoppage}
- * @param sources the nodes whose copies it would go on from
+ * @param sources the nodes whose copies it would go on from; none if it would start again empty
  * @param lastWrite of the newest write that those copies hold; any that was acknowledged later is lost
  * @param unheard nodes that did not answer, and may hold a better copy
  */

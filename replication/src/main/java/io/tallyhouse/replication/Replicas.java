@@ -33,6 +33,9 @@ public interface Replicas {
      */
     void host(int group, List<String> members, StateMachine machine);
 
+    /** The group is known to have run. If none of its nodes has rows, it stays stopped until it is rebuilt from nothing. */
+    void forbidFounding(int group);
+
     /** Stops this node's replica and deletes its rows. */
     void retire(int group);
 

@@ -78,12 +78,10 @@ public final class RebuildCommand extends ClientCommand {
                 ? ""
                 : " There was no answer from %s, where a better copy may be."
                         .formatted(String.join(", ", copy.unheard()));
-        return "%s: from the copy on %s, last written %s.%s"
-                .formatted(
-                        PartNames.together(Lists.transform(parts, PartRebuild::part)),
-                        String.join(", ", copy.sources()),
-                        when,
-                        unheard);
+        String source = copy.sources().isEmpty()
+                ? "from nothing, since no copy is left"
+                : "from the copy on %s, last written %s".formatted(String.join(", ", copy.sources()), when);
+        return "%s: %s.%s".formatted(PartNames.together(Lists.transform(parts, PartRebuild::part)), source, unheard);
     }
 
     private static String time(long epochMs) {

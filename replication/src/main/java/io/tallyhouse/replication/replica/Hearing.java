@@ -139,6 +139,20 @@ public final class Hearing {
         return Optional.of(new Stoppage(partName(group), cause, silent, unproven));
     }
 
+    /** For a group that has run, of which no node that answered has rows. */
+    Stoppage withoutAnyCopy(int group, List<String> nodes) {
+        List<String> silent = silentAmong(nodes);
+        return silent.isEmpty()
+                ? new Stoppage(partName(group), Stoppage.Cause.MAJORITY_LOST, nodes, List.of())
+                : new Stoppage(partName(group), Stoppage.Cause.MEMBERS_SILENT, silent, List.of());
+    }
+
+    /** The replica that a rebuild would begin on: the best, or the first of those that are empty. */
+    public Optional<Standing> seed() {
+        return best.or(() -> standings.stream()
+                .min(Comparator.comparing(standing -> standing.getSelf().getNode())));
+    }
+
     /** Whether this voter is sure to hold every committed entry, and no other could be elected over it. */
     boolean provesWhole(Standing voter) {
         return !Attendance.isInDoubt(voter)

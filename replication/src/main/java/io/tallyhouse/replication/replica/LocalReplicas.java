@@ -56,6 +56,7 @@ public final class LocalReplicas implements AutoCloseable {
 
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<?>> retirements = new HashMap<>();
+    private final Set<Integer> haveRun = ConcurrentHashMap.newKeySet();
     private final Path directory;
     private final Transport transport;
     private final Platform platform;
@@ -173,10 +174,21 @@ public final class LocalReplicas implements AutoCloseable {
                     rounds,
                     leaderTimeout,
                     metrics);
-            Replica replica = new Replica(context, nodes, directory(group), databases, pace, retirement(group));
+            Replica replica = new Replica(
+                    context,
+                    nodes,
+                    () -> haveRun.contains(group),
+                    directory(group),
+                    databases,
+                    pace,
+                    retirement(group));
             replicas.put(group, replica);
             replica.start();
         }
+    }
+
+    public void forbidFounding(int group) {
+        haveRun.add(group);
     }
 
     public synchronized void retire(int group) {

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -59,6 +60,7 @@ public final class Replica {
     }
 
     private final GroupContext context;
+    private final BooleanSupplier hasRun;
     private final RowFiles files;
     private final CopyPace pace;
     private final CopySource copySource;
@@ -84,12 +86,14 @@ public final class Replica {
     public Replica(
             GroupContext context,
             List<String> nodes,
+            BooleanSupplier hasRun,
             Path directory,
             Databases databases,
             CopyPace pace,
             CompletableFuture<?> predecessor) {
         this.context = context;
         this.nodes = nodes;
+        this.hasRun = hasRun;
         this.files = new RowFiles(directory, databases);
         this.pace = pace;
         this.copySource = new CopySource(context, files.outgoing());
@@ -303,6 +307,20 @@ public final class Replica {
     void found(Members founders) {
         reopenAfter(() -> {
             files.found(founders);
+            files.accept();
+        });
+    }
+
+    boolean groupHasRun() {
+        return hasRun.getAsBoolean();
+    }
+
+    /** The log comes first, since empty rows without that entry would issue every id again. */
+    void rebuildFromNothing(Reform reform) {
+        reopenAfter(() -> {
+            context.log().impose(reform.entry(), reform.state());
+            context.log().syncNow();
+            files.found(Members.newBuilder().addVoters(context.self()).build());
             files.accept();
         });
     }

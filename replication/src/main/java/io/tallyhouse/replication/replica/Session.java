@@ -149,11 +149,16 @@ final class Session {
         Standing own = standing();
         Hearing heard = Hearing.of(own, lastAnswers);
         List<String> nodes = replica.nodes();
-        if (!own.getStopped() || !heard.best().equals(Optional.of(own)) || !heard.hasMajorityOf(nodes)) {
+        if (!own.getStopped() || !heard.best().orElse(own).equals(own) || !heard.hasMajorityOf(nodes)) {
             throw Failure.CONFLICT.because(Hearing.partName(context.group()) + " has changed; ask for the plan again");
         }
         LOG.warn("An operator rebuilds group {} from this node's copy", context.group());
-        replica.reform(Reform.rebuilding(own, heard, nodes, context.platform().wallTimeMs()));
+        Reform reform = Reform.rebuilding(own, heard, nodes, context.platform().wallTimeMs());
+        if (stored == null) {
+            replica.rebuildFromNothing(reform);
+        } else {
+            replica.reform(reform);
+        }
     }
 
     Standing standing() {
@@ -259,18 +264,22 @@ final class Session {
 
     private void heardInGeneration(Standing own, List<Standing> answers) {
         Hearing heard = Hearing.of(own, answers);
+        boolean hasLostEveryCopy = heard.best().isEmpty() && replica.groupHasRun();
         List<String> silentHosts =
                 raft == null && stored != null ? heard.silentHostsOfSoleVoter(replica.nodes()) : List.of();
         heard.stoppage(context.group())
                 .or(() -> new Upgrade(heard).stoppage(context.group()))
                 .or(() -> waitingFor(silentHosts))
+                .or(() -> hasLostEveryCopy
+                        ? Optional.of(heard.withoutAnyCopy(context.group(), replica.nodes()))
+                        : Optional.empty())
                 .ifPresentOrElse(standstill::found, standstill::end);
         Optional<Standing> leader = heard.leader();
         boolean partnerWasLost = foundPartnerLost;
         foundPartnerLost = stored != null && leader.isEmpty() && heard.isPairWithLostVoter();
         if (stored == null) {
             Founding.founders(own, replica.nodes(), answers)
-                    .filter(_ -> !answeredFounder)
+                    .filter(_ -> !answeredFounder && !hasLostEveryCopy)
                     .ifPresentOrElse(
                             replica::found,
                             () -> leader.or(() -> needsVote(own, answers))

@@ -22,19 +22,34 @@ record Rebuilder(int group, List<String> nodes, Transport transport) {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     CompletableFuture<Optional<RebuildPlan>> plan() {
-        return Probes.ask(transport, nodes, Probe.newBuilder().setGroup(group).build())
-                .thenApply(Hearing::new)
-                .thenApply(heard -> heard.best()
-                        .filter(best -> best.getStopped() && heard.leader().isEmpty())
-                        .map(best -> planFrom(best, heard)));
+        return hear().thenApply(this::planFrom);
     }
 
     CompletableFuture<Optional<RebuildPlan>> rebuild() {
         Probe order = Probe.newBuilder().setGroup(group).setRebuild(true).build();
-        return plan().thenCompose(found -> found.map(plan -> transport
-                        .call(plan.sources().getFirst(), Service.RAFT, order.toByteString(), TIMEOUT)
-                        .thenApply(_ -> found))
-                .orElse(completedFuture(found)));
+        return hear().thenCompose(heard -> {
+            Optional<RebuildPlan> plan = planFrom(heard);
+            return plan.isEmpty()
+                    ? completedFuture(plan)
+                    : transport
+                            .call(
+                                    heard.seed().orElseThrow().getSelf().getNode(),
+                                    Service.RAFT,
+                                    order.toByteString(),
+                                    TIMEOUT)
+                            .thenApply(_ -> plan);
+        });
+    }
+
+    private CompletableFuture<Hearing> hear() {
+        return Probes.ask(transport, nodes, Probe.newBuilder().setGroup(group).build())
+                .thenApply(Hearing::new);
+    }
+
+    private Optional<RebuildPlan> planFrom(Hearing heard) {
+        return heard.seed()
+                .filter(seed -> seed.getStopped() && heard.leader().isEmpty())
+                .map(seed -> planFrom(seed, heard));
     }
 
     private RebuildPlan planFrom(Standing best, Hearing heard) {
@@ -46,7 +61,7 @@ record Rebuilder(int group, List<String> nodes, Transport transport) {
         }
         return new RebuildPlan(
                 Hearing.partName(group),
-                List.of(best.getSelf().getNode()),
+                best.hasEffective() ? List.of(best.getSelf().getNode()) : List.of(),
                 Instant.ofEpochMilli(best.getWallTimeMs()),
                 unheard);
     }

@@ -45,6 +45,11 @@ public final class ReplicaControl implements Replicas {
     }
 
     @Override
+    public void forbidFounding(int group) {
+        local.forbidFounding(group);
+    }
+
+    @Override
     public void retire(int group) {
         local.retire(group);
     }
