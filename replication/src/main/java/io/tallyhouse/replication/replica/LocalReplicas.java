@@ -220,14 +220,14 @@ public final class LocalReplicas implements AutoCloseable {
     /** Completes once no group that this node is one of two voters of has a third on its way back. */
     public CompletableFuture<Void> awaitReadmissions() {
         return CompletableFuture.allOf(replicas.values().stream()
-                .map(replica -> replica.awaitReadmission().exceptionally(_ -> null))
+                .map(replica -> replica.departure().awaitReadmission().exceptionally(_ -> null))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Hands over what this node leads, so that stopping it fails no command. */
     public CompletableFuture<Void> resign() {
         return CompletableFuture.allOf(replicas.values().stream()
-                .map(replica -> replica.resign().exceptionally(_ -> Replies.DONE))
+                .map(replica -> replica.departure().resign().exceptionally(_ -> Replies.DONE))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

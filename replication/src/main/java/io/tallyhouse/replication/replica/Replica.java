@@ -13,15 +13,12 @@ import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.RemovedException;
-import io.tallyhouse.replication.raft.Replies;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
-import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Probe;
-import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,7 +48,6 @@ public final class Replica {
     private static final Duration DISK_RETRY = Duration.ofSeconds(2);
     private static final Duration DAMAGE_RECHECK = Duration.ofSeconds(10);
     private static final Duration OPENING_POLL = Duration.ofMillis(20);
-    private static final Duration READMISSION_POLL = Duration.ofMillis(20);
 
     /** Done to a replica's files between two sessions. */
     @FunctionalInterface
@@ -182,38 +178,8 @@ public final class Replica {
         return Optional.ofNullable(session).flatMap(Session::stoppage);
     }
 
-    /** In a rolling restart the node before this one may be up, and not yet a voter again. */
-    CompletableFuture<Void> awaitReadmission() {
-        return inSession(current -> {
-            Standing own = current.standing();
-            Members members = own.getCommitted();
-            if (current.raft().flatMap(RaftGroup::leader).isEmpty()
-                    || members.getVotersCount() != 2
-                    || !members.getVotersList().contains(own.getSelf())
-                    || members.getLearnersList().stream()
-                            .noneMatch(learner -> context.transport().isConnected(learner.getNode()))) {
-                return completedFuture(null);
-            }
-            CompletableFuture<Void> later = new CompletableFuture<>();
-            context.loop().schedule(() -> later.complete(null), READMISSION_POLL);
-            return later.thenCompose(_ -> awaitReadmission());
-        });
-    }
-
-    /** Hands leadership to any voter that is caught up, if this replica leads. */
-    public CompletableFuture<Reply> resign() {
-        return inSession(current -> {
-            Standing own = current.standing();
-            return own.getCaughtUpList().stream()
-                    .filter(member -> !member.equals(own.getSelf())
-                            && own.getCommitted().getVotersList().contains(member))
-                    .findFirst()
-                    .flatMap(successor -> current.raft()
-                            .map(raft -> raft.submit(LeaderRequest.newBuilder()
-                                    .setHandOverTo(successor.getNode())
-                                    .build())))
-                    .orElse(completedFuture(Replies.DONE));
-        });
+    Departure departure() {
+        return new Departure(this, context);
     }
 
     /** As of the last {@link #tidy}. */
@@ -489,7 +455,7 @@ public final class Replica {
         }
     }
 
-    private <T> CompletableFuture<T> inSession(Function<Session, CompletableFuture<T>> task) {
+    <T> CompletableFuture<T> inSession(Function<Session, CompletableFuture<T>> task) {
         return completedFuture(task).thenComposeAsync(_ -> task.apply(openSession()), context.loop());
     }
 
