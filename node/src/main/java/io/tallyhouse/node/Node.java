@@ -158,8 +158,8 @@ final class Node implements AutoCloseable {
 
     /** Its peers do not hear a node that has another cluster's directory, but its clients would. */
     private void requireOwnCluster(NettyTransport transport) throws IOException {
-        List<String> strangers = transport.strangers();
-        if (2 * strangers.size() > transport.peers().size() + 1) {
+        Set<String> strangers = transport.outnumberedBy();
+        if (!strangers.isEmpty()) {
             throw new IOException(
                     "%s belongs to another cluster than the directories of %s; check the mounts and the peers' addresses"
                             .formatted(config.directory(), String.join(", ", strangers)));

@@ -24,6 +24,11 @@ final class AcceptedConnection extends Connection {
         this.onAuthenticated = onAuthenticated;
     }
 
+    /** The peer has proved that it knows the secret, and is of another cluster. */
+    boolean metStranger() {
+        return !peer.isEmpty() && handshake().spansTwoClusters();
+    }
+
     /** Where the peer says that it is reached; empty if it serves nobody. */
     String peerAddress() {
         return peerAddress;

@@ -1,5 +1,6 @@
 package io.tallyhouse.transport;
 
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
@@ -15,6 +16,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -42,6 +46,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Handlers handlers = new Handlers();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Lane, Connection> acceptedTwoWay = new ConcurrentHashMap<>();
+    private final Set<String> callersOfAnotherCluster = ConcurrentHashMap.newKeySet();
     private final Channel listener;
 
     /** Without TLS, and with the default settings. */
@@ -88,11 +93,24 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     /** The peers that were of another cluster when they were last dialled. */
-    public List<String> strangers() {
+    List<String> strangers() {
         return peers().stream()
                 .filter(node -> linksTo(node).values().stream().anyMatch(Link::leadsToStranger))
-                .sorted()
                 .toList();
+    }
+
+    /**
+     * The nodes of another cluster that this one finds itself among. Empty unless they are most of all the nodes that it
+     * dials or that have called it, and it reaches none of its own.
+     */
+    public SortedSet<String> outnumberedBy() {
+        SortedSet<String> strangers = new TreeSet<>(strangers());
+        if (strangers.isEmpty() || peers().stream().anyMatch(this::isConnected)) {
+            return new TreeSet<>();
+        }
+        Set<String> unlisted = Set.copyOf(Sets.difference(callersOfAnotherCluster, peers.keySet()));
+        strangers.addAll(unlisted);
+        return 2 * strangers.size() > peers.size() + unlisted.size() + 1 ? strangers : new TreeSet<>();
     }
 
     /**
@@ -217,9 +235,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private void accept(Channel channel) {
         tls.securePeer(channel);
-        channel.pipeline()
-                .addLast(new AcceptedConnection(
-                        channel.eventLoop(), threads, side, connection -> authenticated(connection, channel)));
+        AcceptedConnection accepted = new AcceptedConnection(
+                channel.eventLoop(), threads, side, connection -> authenticated(connection, channel));
+        channel.pipeline().addLast(accepted);
+        var _ = channel.closeFuture().addListener(_ -> {
+            if (accepted.metStranger()) {
+                callersOfAnotherCluster.add(accepted.peer());
+            }
+        });
     }
 
     private void authenticated(AcceptedConnection connection, Channel channel) {

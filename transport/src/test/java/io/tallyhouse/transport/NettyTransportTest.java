@@ -92,6 +92,7 @@ class NettyTransportTest extends TransportContract {
         await().until(running.get("a")::strangers, List.of("b")::equals);
         assertUnavailable(a.call("b", Service.QUERY, PING, PATIENCE));
         assertThat(heard).hasValue(1);
+        assertThat(running.get("b").outnumberedBy()).isEmpty();
     }
 
     @Test
