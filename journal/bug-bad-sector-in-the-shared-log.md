@@ -1,0 +1,13 @@
+# A bad sector in the shared log kept its node down
+
+**Found by** an independent tester (a model), on the store and the disks.
+
+**How it showed.** Every start ended with "Input/output error", although the rows had long had that segment's entries.
+
+**Cause.** The log was set aside for a wrong checksum, and not for a read that failed.
+
+**Fix.** A segment that cannot be read in three tries counts as damaged. The log is kept as `log.damaged`, and the replicas rejoin from their rows. Skipping the segment is not safe, since it may hold a group's only record of its vote.
+
+**Cost.** None.
+
+**Test.** `BadSectorTest`, on the simulation's disk.
