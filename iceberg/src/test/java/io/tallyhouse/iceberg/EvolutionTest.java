@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdate.AddPartitionSpec;
 import org.apache.iceberg.MetadataUpdate.AddSchema;
 import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
 import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
@@ -103,6 +104,20 @@ class EvolutionTest {
 
         engine.newDelete().deleteFile(old.location()).commit();
         assertThat(Lake.paths(engine.newScan())).hasSize(1);
+    }
+
+    @Test
+    void aPartitionFieldsIdCannotGetASecondMeaning() {
+        PartitionSpec clashing = PartitionSpec.builderFor(engine.schema())
+                .withSpecId(1)
+                .bucket("id", 3)
+                .build();
+
+        assertThatThrownBy(() -> EngineOperations.of(engine).send(List.of(), List.of(new AddPartitionSpec(clashing))))
+                .hasMessageContaining("partition field id 1000")
+                .extracting("failure")
+                .isEqualTo(Failure.INVALID);
+        assertThat(lake.engine(table).specs()).containsOnlyKeys(0);
     }
 
     @Test

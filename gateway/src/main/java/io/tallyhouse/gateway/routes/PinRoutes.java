@@ -27,10 +27,14 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Type;
 
 /** A tenant's pins. */
 public record PinRoutes(Backend backend, FileListing files, Duration longestLife) implements RouteSet {
@@ -141,9 +145,22 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
                                 ? names
                                 : NameHistories.moved(names, now.schema(), schema))
                         .toByteArray());
-        layout.putRawValue("partition-spec", new RawValue(PartitionSpecParser.toJson(now.defaultSpec())));
+        layout.putRawValue("partition-spec", new RawValue(PartitionSpecParser.toJson(specFor(schema, now))));
         now.definition().getPropertiesMap().forEach(layout.putObject("properties")::put);
         return layout;
+    }
+
+    /** The table may since have been partitioned by a column that the pin's schema lacks, or has in another type. */
+    private static PartitionSpec specFor(Schema schema, TableLayout now) {
+        Stream<PartitionSpec> newestFirst = now.specs().values().stream()
+                .sorted(Comparator.comparingInt(PartitionSpec::specId).reversed());
+        return Stream.concat(Stream.of(now.defaultSpec()), newestFirst)
+                .filter(spec -> spec.fields().stream().allMatch(field -> {
+                    Type source = schema.findType(field.sourceId());
+                    return source != null && field.transform().canTransform(source);
+                }))
+                .findFirst()
+                .orElse(now.defaultSpec());
     }
 
     private Duration lease(Fields body) {

@@ -52,6 +52,7 @@ final class DefinitionEdit {
         request.updates().stream().filter(DefinitionEdit::makes).forEach(update -> update.applyTo(builder));
         next = builder.build();
         DefinitionLimits.check(next);
+        DefinitionLimits.checkPartitionIds(base, next);
     }
 
     static boolean makes(MetadataUpdate update) {

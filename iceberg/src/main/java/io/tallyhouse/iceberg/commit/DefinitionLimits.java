@@ -1,7 +1,12 @@
 package io.tallyhouse.iceberg.commit;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.tallyhouse.model.Failure;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -52,6 +57,34 @@ public final class DefinitionLimits {
         require(
                 metadata.sortOrders().size() <= MAX_SPECS_OR_ORDERS,
                 "a table has at most " + MAX_SPECS_OR_ORDERS + " sort orders");
+    }
+
+    /** Engines cannot read a table in which one id means two partition fields. One that is so already may still change. */
+    static void checkPartitionIds(TableMetadata before, TableMetadata after) {
+        SetMultimap<Integer, String> known = partitionMeanings(before);
+        partitionMeanings(after)
+                .asMap()
+                .forEach((id, meanings) -> require(
+                        meanings.size() == 1 || known.get(id).containsAll(meanings),
+                        "partition field id %d cannot mean each of %s; a new field needs a new id"
+                                .formatted(id, meanings)));
+    }
+
+    /** A void field stands for one that was dropped, and keeps its id. */
+    private static SetMultimap<Integer, String> partitionMeanings(TableMetadata table) {
+        List<PartitionField> fields =
+                table.specs().stream().flatMap(spec -> spec.fields().stream()).toList();
+        SetMultimap<Integer, String> meanings = TreeMultimap.create();
+        SetMultimap<Integer, Integer> sources = HashMultimap.create();
+        for (PartitionField field : fields.stream()
+                .sorted(Comparator.comparing(each -> each.transform().isVoid()))
+                .toList()) {
+            if (sources.put(field.fieldId(), field.sourceId())
+                    || !field.transform().isVoid()) {
+                meanings.put(field.fieldId(), "%s(%d)".formatted(field.transform(), field.sourceId()));
+            }
+        }
+        return meanings;
     }
 
     private static void checkIds(Type type, Set<Integer> seen) {

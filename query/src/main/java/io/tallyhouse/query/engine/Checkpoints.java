@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.statement.Binding;
 import java.util.Map;
 
 /** The stored form of a {@link Checkpoint}. */
@@ -11,8 +12,11 @@ final class Checkpoints {
 
     private Checkpoints() {}
 
-    static Checkpoint.Builder of(Map<String, Source> sources) {
-        return Checkpoint.newBuilder().setFormatVersion(FORMAT_VERSION).putAllSources(sources);
+    static Checkpoint.Builder of(Map<String, Source> sources, Binding target) {
+        return Checkpoint.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .putAllSources(sources)
+                .setTargetUuid(target.uuid());
     }
 
     static Checkpoint parse(ByteString saved) {

@@ -7,6 +7,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.statement.Binding;
 import io.tallyhouse.query.engine.statement.Plan;
 import io.tallyhouse.query.engine.statement.Session;
 import io.tallyhouse.query.engine.statement.Sources;
@@ -36,6 +37,7 @@ final class Execution {
     private final Tenant tenant;
     private final Statement statement;
     private final Attempt attempt;
+    private final Binding target;
     private Checkpoint saved;
 
     /** Why the last change that was sent is certainly not applied, if it is not. */
@@ -46,6 +48,7 @@ final class Execution {
         this.statement = statement;
         this.attempt = attempt;
         this.saved = Checkpoints.parse(attempt.checkpoint());
+        this.target = new Binding(saved.getTargetUuid());
     }
 
     Outcome run(Function<Work, Outcome> sandboxes) throws InterruptedException {
@@ -75,8 +78,8 @@ final class Execution {
         }
         try (Sources sources = new Sources(tenant, saved.getSourcesMap(), this::save);
                 Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
-            Session session = new Session(statement, tenant, sandbox, scans, sources);
-            return switch (Statements.plan(session)) {
+            Session session = new Session(statement, tenant, sandbox, scans, sources, target);
+            return switch (Changes.checked(() -> Statements.plan(session))) {
                 case Plan.Query query ->
                     new Outcome(
                             true, sandbox.export(query.sql(), attempt.results()), scans.filesRead(), scans.bytesRead());
@@ -97,7 +100,7 @@ final class Execution {
         for (int proposal = 1; ; proposal++) {
             Change change;
             try {
-                change = write.proposals().get();
+                change = Changes.checked(write.proposals());
             } catch (RequestException refused) {
                 conflict = refused.failure() == Failure.CONFLICT ? refused : null;
                 throw refused;
@@ -109,7 +112,7 @@ final class Execution {
                 return change;
             }
             last = change;
-            Checkpoint next = Checkpoints.of(saved.getSourcesMap())
+            Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target)
                     .setChange(Changes.seal(tenant, change))
                     .build();
             attempt.saveBeforeCommit(next.toByteString());
@@ -145,7 +148,7 @@ final class Execution {
     }
 
     private void save(Map<String, Source> sources) {
-        Checkpoint next = Checkpoints.of(sources).build();
+        Checkpoint next = Checkpoints.of(sources, target).build();
         attempt.save(next.toByteString());
         saved = next;
     }

@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.TenantRole;
@@ -36,7 +37,10 @@ final class Run {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
     private static final int MAX_MESSAGE_CHARS = 4000;
-    /** These refusals do not show that an earlier sending of the same write was refused too. */
+
+    /** It must fit one command, and one reply together with the statement. */
+    private static final int MAX_CHECKPOINT_BYTES = 3 << 20;
+    /** These refusals may follow a sending whose reply was lost, and do not show what became of it. */
     private static final Set<Failure> BEFORE_THE_KEY =
             Set.of(Failure.UNAUTHENTICATED, Failure.FORBIDDEN, Failure.EXPIRED);
 
@@ -47,6 +51,9 @@ final class Run {
     private volatile double progress;
     private volatile boolean committing;
     private volatile ByteString checkpoint;
+    /** Whether an earlier try may have sent the change that the checkpoint holds. */
+    private boolean resending;
+
     private long saves;
     private boolean othersWaiting;
 
@@ -132,6 +139,7 @@ final class Run {
     }
 
     private Result tryOnce() throws InterruptedException {
+        resending = committing;
         PageWriter pages = workshop.results().writer(query.getId());
         Statement statement = new Statement(
                 UUID.fromString(query.getId().getUuid()),
@@ -150,22 +158,25 @@ final class Run {
 
     private Problem problem(RequestException failure) {
         String message = Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE_CHARS, "...");
-        if (committing && BEFORE_THE_KEY.contains(failure.failure())) {
+        if ((committing && BEFORE_THE_KEY.contains(failure.failure()))
+                || (resending && !Resend.WITH_KEY.isSettledBy(failure.failure()))) {
             return QueryStates.problem(Failure.UNKNOWN.because("the write may or may not have landed: " + message));
         }
         return QueryStates.problem(
                 (Workshop.mayPass(failure) ? Failure.UNAVAILABLE : failure.failure()).because(message));
     }
 
-    /** Repeats a command until the ledger has answered it. */
+    /** Repeats a command until the ledger has answered it. Only two of its refusals mean that the hold is lost. */
     private void persist(Runnable command) throws InterruptedException {
         while (true) {
             try {
                 command.run();
                 return;
             } catch (RequestException failure) {
-                if (!Workshop.mayPass(failure)) {
+                if (failure.failure() == Failure.CONFLICT || failure.failure() == Failure.NOT_FOUND) {
                     abandon();
+                }
+                if (!Workshop.mayPass(failure)) {
                     throw failure;
                 }
             }
@@ -217,6 +228,9 @@ final class Run {
         }
 
         private void save(ByteString saved, boolean beforeCommit) {
+            if (saved.size() > MAX_CHECKPOINT_BYTES) {
+                throw Failure.TOO_LARGE.because("the texts of the views that the statement reads take over 3 MiB");
+            }
             QueryCommand.Save.Builder save = QueryCommand.Save.newBuilder()
                     .setId(query.getId())
                     .setAttempt(query.getAttempt())
@@ -231,6 +245,7 @@ final class Run {
             }
             checkpoint = saved;
             committing = beforeCommit;
+            resending = false;
         }
     }
 }

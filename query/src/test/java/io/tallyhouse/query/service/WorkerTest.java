@@ -26,6 +26,7 @@ import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.Engine;
 import io.tallyhouse.query.engine.Outcome;
 import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.MemoryGroups;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
@@ -77,6 +78,32 @@ class WorkerTest {
         });
 
         assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NO_SUCH_TABLE, UNKNOWN", "TOO_LARGE, UNKNOWN", "INVALID, INVALID"})
+    void aResentWriteFailsOnlyByARefusalThatSettlesItsFirstSending(Failure refusal, String reported) {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            if (attempt.checkpoint().equals(WRITE)) {
+                throw refusal.because("no");
+            }
+            attempt.saveBeforeCommit(WRITE);
+            throw Failure.UNKNOWN.because("the reply was lost");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aCheckpointThatCannotBeStoredEndsItsQuery() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            attempt.save(ByteString.copyFrom(new byte[Groups.MAX_COMMAND_BYTES]));
+            return ONE_ROW_CHANGED;
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("TOO_LARGE");
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.model.Failure.CONFLICT;
 import static io.tallyhouse.model.Failure.EXPIRED;
+import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
+import static io.tallyhouse.model.Failure.NO_SUCH_VIEW;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
 import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,25 +11,37 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Checkpoint;
 import io.tallyhouse.query.engine.statement.Sources;
 import io.tallyhouse.tests.harness.Events;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that are run again, or that others overtake. */
 class SqlRerunsIT extends SqlTest {
@@ -152,6 +166,113 @@ class SqlRerunsIT extends SqlTest {
         insert.beforeCommit = () -> run("CREATE OR REPLACE TABLE t (n VARCHAR, m VARCHAR)");
         insert.finish();
         assertRows("SELECT n || m FROM t", "12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM t WHERE n > 0",
+                "INSERT INTO t VALUES (5, 6)",
+                "CREATE OR REPLACE TABLE t AS SELECT 'x' AS other",
+                "ALTER TABLE t DROP COLUMN m"
+            })
+    void aWriteNeverMovesOnToTheNextTableOfItsName(String sql) {
+        run("CREATE TABLE t AS SELECT 1 AS n, 2 AS m");
+        run("CREATE TABLE fresh AS SELECT 3 AS n, 4 AS m");
+        TestEngine.Query query = engine.query(tenant, sql);
+        // It loses a conflict, its worker dies as it starts over, and only then are the tables swapped.
+        query.beforeCommit = () -> {
+            run("CREATE OR REPLACE TABLE t AS SELECT '1' AS n, 2 AS m");
+            query.afterSave = SqlRerunsIT::die;
+            query.beforeCommit = SqlRerunsIT::die;
+        };
+        assertFails(UNAVAILABLE, "died", query::attempt);
+        tenant.renameTable(name("t"), name("retired"));
+        tenant.renameTable(name("fresh"), name("t"));
+        query.afterSave = () -> {};
+        query.beforeCommit = () -> {};
+
+        assertFails(NO_SUCH_TABLE, "dropped or renamed", query::finish);
+        assertRows("FROM t", "3|4");
+        assertRows("FROM retired", "1|2");
+    }
+
+    @Test
+    void aViewsReplacementNeverMovesOnToTheNextViewOfItsName() {
+        List.of("CREATE VIEW v AS SELECT 1", "CREATE VIEW fresh AS SELECT 2").forEach(this::run);
+        TestEngine.Query query = engine.query(tenant, "CREATE OR REPLACE VIEW v AS SELECT 3");
+        query.beforeCommit =
+                () -> List.of("DROP VIEW v", "ALTER VIEW fresh RENAME TO v").forEach(this::run);
+
+        assertFails(NO_SUCH_VIEW, "", query::finish);
+        assertRows("FROM v", "2");
+    }
+
+    @Test
+    void aCreationThatAnotherOvertakesStillReplacesOrYields() {
+        for (String sql : List.of("TABLE t (n INTEGER)", "VIEW v AS SELECT 1 AS n")) {
+            TestEngine.Query query = engine.query(tenant, "CREATE OR REPLACE " + sql);
+            query.beforeCommit = () -> run("CREATE " + sql.replace(" (n", " (m").replace("AS n", "AS m"));
+            query.finish();
+        }
+        assertRows("SELECT count(t.n), max(v.n) FROM v LEFT JOIN t ON true", "0|1");
+
+        for (String create : List.of("OR REPLACE TABLE replaced", "TABLE IF NOT EXISTS kept")) {
+            Executor threads = Thread::startVirtualThread;
+            IntStream.range(0, 4)
+                    .mapToObj(n -> "CREATE %s AS SELECT %d AS n".formatted(create, n))
+                    .map(sql -> CompletableFuture.runAsync(() -> run(sql), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertRows("SELECT count(*) FROM replaced, kept", "1");
+    }
+
+    @Test
+    void aRerunLandsAfterTheTableWasPartitionedByANewColumn() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        TestEngine.Query query = engine.query(tenant, "UPDATE t SET n = 2");
+        query.afterSave = SqlRerunsIT::die;
+        assertFails(UNAVAILABLE, "died", query::attempt);
+        List.of("ALTER TABLE t ADD part INTEGER", "ALTER TABLE t SET PARTITIONED BY (part)")
+                .forEach(this::run);
+
+        query.finish();
+        assertRows("FROM t", "2|null");
+    }
+
+    @Test
+    void aChangeOfDefinitionTooLargeForTheCheckpointStillHappensOnce() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        String columns = IntStream.range(0, 400)
+                .mapToObj(n -> "c%d_%s INTEGER".formatted(n, "x".repeat(200)))
+                .collect(Collectors.joining(", "));
+        for (String sql : List.of("CREATE OR REPLACE TABLE t (%s)".formatted(columns), "ALTER TABLE t ADD n INTEGER")) {
+            TestEngine.Query query = engine.query(tenant, sql);
+            query.attempt();
+            assertThat(query.checkpoint.size()).isLessThan(1000);
+            query.finish();
+        }
+
+        assertThat(table("t").schema().columns()).hasSize(401);
+    }
+
+    @Test
+    void aWritesKeyIsDatedByTheClustersClock() throws IOException {
+        InstantSource ahead = InstantSource.offset(InstantSource.system(), Duration.ofMinutes(10));
+        try (Tallyhouse house = Tallyhouse.connect(
+                List.of(CLUSTER.local().nodes().getFirst().url()),
+                Timeouts.DEFAULT,
+                Trust.of(Optional.empty()),
+                ahead)) {
+            long before = ahead.millis();
+            TestEngine.Query query = engine.query(house.signIn(tenant.token()), "CREATE TABLE t (n INTEGER)");
+            query.finish();
+
+            assertThat(KeyLifetimes.timeMs(
+                            Checkpoint.parseFrom(query.checkpoint).getChange().getKey()))
+                    .isBetween(before, ahead.millis());
+        }
     }
 
     @Test

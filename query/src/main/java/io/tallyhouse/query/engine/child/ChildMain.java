@@ -18,8 +18,8 @@ public final class ChildMain {
     /** DuckDB's parser and binder recurse. */
     private static final long STACK_BYTES = 64 << 20;
 
-    private static final List<String> BEGIN =
-            List.of("SET enable_progress_bar_print = false", "SET enable_progress_bar = true", "BEGIN");
+    private static final List<String> SETTINGS =
+            List.of("SET enable_progress_bar_print = false", "SET enable_progress_bar = true");
 
     private final Worker worker = new Worker();
     private final Executor inTurn = Executors.newSingleThreadExecutor(
@@ -112,7 +112,7 @@ public final class ChildMain {
         }
         last.close();
         scans.forgetStreams();
-        connection.run(BEGIN);
+        connection.run(SETTINGS);
     }
 
     private void closeExport() {

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.sandbox;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.List;
 
 /** DuckDB's own guards, and what its errors mean for the statement. */
@@ -33,7 +34,7 @@ final class Lockdown {
     /** Any kind but {@code INVALID} leaves the process unfit for another statement. */
     static RequestException failure(String error) {
         // The excerpt would show our rewriting of the statement, and the advice is about settings that are locked.
-        String message = error.substring(0, Math.min(error.length(), MAX_MESSAGE_CHARS))
+        String message = Sql.withoutHidden(error.substring(0, Math.min(error.length(), MAX_MESSAGE_CHARS)))
                 .replaceFirst("(?s)\n+(LINE \\d+:|Possible solutions:|Stack Trace:|This limit was set).*", "");
         if (message.contains("No space left on device") && message.startsWith("IO Error")) {
             return Failure.UNAVAILABLE.because("the worker's disk is full");

@@ -43,6 +43,8 @@ public final class Sandboxes implements AutoCloseable {
         Sandbox sandbox = take(tenantId);
         try {
             sandbox.awaitReady();
+            // Only now, since DuckDB's now() is the start of the transaction.
+            sandbox.post("BEGIN");
             return sandbox;
         } catch (RequestException unfit) {
             discard(sandbox);

@@ -33,9 +33,9 @@ import org.apache.iceberg.types.Types;
 /** Writes the query that gives some data files' rows in the table's schema, without those that have been deleted. */
 public final class ReadQuery {
     /** The columns that say where a row is, for a statement that will change it. */
-    public static final String FILE = Sql.name("#file");
+    public static final String FILE = Sql.hidden("file");
 
-    public static final String ROW = Sql.name("#row");
+    public static final String ROW = Sql.hidden("row");
 
     private static final TableColumns POSITION_COLUMNS = TableColumns.of(DeletedPositions.COLUMNS);
 
@@ -56,9 +56,9 @@ public final class ReadQuery {
 
     /** DuckDB would silently take one such column for the other. */
     public static void requireDistinctNames(Schema schema) {
-        Set<String> names = new HashSet<>(List.of(FILE, ROW));
+        Set<String> names = new HashSet<>();
         for (String name : TypeUtil.indexNameById(schema.asStruct()).values()) {
-            if (!names.add(Sql.name(Ascii.toLowerCase(name)))) {
+            if (!names.add(Ascii.toLowerCase(name))) {
                 throw Failure.UNSUPPORTED.because("SQL cannot tell column %s from another; rename it".formatted(name));
             }
         }

@@ -3,11 +3,13 @@ package io.tallyhouse.query.engine.statement;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import io.tallyhouse.query.engine.write.Draft;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.iceberg.PartitionSpec;
@@ -16,6 +18,7 @@ import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.RenameTableRequest;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
 /** ALTER TABLE and ALTER VIEW. None of it touches a file. */
@@ -40,10 +43,9 @@ final class Alter {
         Tenant tenant = session.tenant();
         return new Plan.Write(() -> {
             Draft draft = Draft.load(tenant, name);
-            return Changes.checked(() -> {
-                edit.accept(draft);
-                return draft.asUpdate(tenant.route(name));
-            });
+            session.binding().require(name, Optional.of(draft.current().uuid()), Failure.NO_SUCH_TABLE);
+            edit.accept(draft);
+            return draft.asUpdate(tenant.route(name));
         });
     }
 
@@ -67,7 +69,9 @@ final class Alter {
             Tokens fields = tokens.accept("RESET PARTITIONED BY") ? Tokens.of("") : tokens.parenthesized();
             return draft -> {
                 PartitionSpec spec = TableClauses.spec(draft.current().schema(), fields.copy());
-                draft.commit(draft.current(), draft.current().updatePartitionSpec(spec));
+                draft.commit(
+                        draft.current(),
+                        draft.current().updatePartitionSpec(PartitionIds.following(draft.current(), spec)));
             };
         }
         if (tokens.accept("SET TBLPROPERTIES") || tokens.accept("SET")) {
@@ -103,38 +107,56 @@ final class Alter {
         tokens.accept("COLUMN");
         boolean isOptional = tokens.accept(verb.peek("ADD") ? "IF NOT EXISTS" : "IF EXISTS");
         Name column = tokens.name();
-        String path = column.toString();
-        Consumer<UpdateSchema> change;
+        BiConsumer<UpdateSchema, Schema> change;
         if (verb.peek("ADD")) {
             change = add(column, TableClauses.column(session, column.last(), tokens));
         } else if (verb.peek("DROP")) {
-            change = update -> update.deleteColumn(path);
+            change = (update, schema) -> drop(column, update, schema);
         } else if (verb.peek("RENAME")) {
             tokens.expect("TO");
             String to = tokens.identifier();
-            change = update -> update.renameColumn(path, to);
+            change = (update, schema) -> update.renameColumn(column.pathIn(schema), to);
         } else if (tokens.accept("DROP NOT NULL")) {
-            change = update -> update.makeColumnOptional(path);
+            change = (update, schema) -> update.makeColumnOptional(column.pathIn(schema));
         } else if (tokens.accept("SET DATA TYPE") || tokens.accept("TYPE")) {
-            Types.NestedField wider = session.field(path, tokens.until());
-            change = update -> update.updateColumn(path, wider.type().asPrimitiveType());
+            Types.NestedField wider = session.field(column.last(), tokens.until());
+            change = (update, schema) -> retype(column, wider, update, schema);
         } else {
             throw tokens.unexpected("TYPE or DROP NOT NULL");
         }
         return (update, schema) -> {
-            if (!isOptional || verb.peek("ADD") == (schema.caseInsensitiveFindField(path) == null)) {
-                change.accept(update);
+            if (!isOptional || verb.peek("ADD") == column.fieldIn(schema).isEmpty()) {
+                change.accept(update, schema);
             }
         };
     }
 
-    private static Consumer<UpdateSchema> add(Name column, Types.NestedField field) {
+    private static void drop(Name column, UpdateSchema update, Schema schema) {
+        String path = column.pathIn(schema);
+        Integer parent = TypeUtil.indexParents(schema.asStruct())
+                .get(schema.findField(path).fieldId());
+        if (parent != null
+                && schema.findType(parent) instanceof Types.StructType struct
+                && struct.fields().size() == 1) {
+            throw Failure.INVALID.because("%s is the last field of its struct; drop the struct".formatted(column));
+        }
+        update.deleteColumn(path);
+    }
+
+    private static void retype(Name column, Types.NestedField wider, UpdateSchema update, Schema schema) {
+        String path = column.pathIn(schema);
+        update.updateColumn(path, wider.type().asPrimitiveType());
+        if (wider.doc() != null || SqlTypes.isDeclared(schema.findField(path))) {
+            update.updateColumnDoc(path, wider.doc());
+        }
+    }
+
+    private static BiConsumer<UpdateSchema, Schema> add(Name column, Types.NestedField field) {
         if (field.isRequired()) {
             throw Failure.INVALID.because(
                     "a new column cannot be NOT NULL, since the rows so far have no value for it");
         }
-        String parent =
-                String.join(".", column.written().subList(0, column.written().size() - 1));
-        return update -> update.addColumn(parent.isEmpty() ? null : parent, field.name(), field.type());
+        return (update, schema) -> update.addColumn(
+                column.isQualified() ? column.parent().pathIn(schema) : null, field.name(), field.type(), field.doc());
     }
 }

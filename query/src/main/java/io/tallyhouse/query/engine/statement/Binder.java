@@ -29,7 +29,12 @@ import org.apache.iceberg.catalog.TableIdentifier;
 /** Checks that a text is one harmless query, and points each table that it names at a view in the child. */
 final class Binder {
     /** A name that only our own SQL uses, and that is left as it is. */
-    static final String TARGET = "memory.main.\"#target\"";
+    static final String TARGET = "memory.main." + Sql.hidden("target");
+
+    /** The present means the head, even if the clock that dated it is ahead of this machine's. */
+    private static final String TIME_IN_MS = """
+            SELECT to_json(epoch_ms(CASE WHEN #1 >= now() THEN TIMESTAMPTZ '9999-01-01' ELSE #1 END))
+            FROM (SELECT CAST((%s) AS TIMESTAMPTZ))""";
 
     private static final int MAX_RELATIONS = 256;
     private static final int LOOK_UPS_AT_ONCE = 8;
@@ -53,7 +58,7 @@ final class Binder {
         Tokens tokens = Tokens.of(Tokens.of(query).text());
         String text = tokens.source();
         List<Reference> references = references(tokens).stream()
-                .filter(reference -> !reference.name().written().equals(List.of("memory", "main", "#target")))
+                .filter(reference -> !Sql.isHidden(reference.name().last()))
                 .toList();
         Function<Reference, List<?>> meaning = each -> List.of(each.name(), each.unit(), each.moment());
         List<Reference> distinct = List.copyOf(references.stream()
@@ -96,8 +101,7 @@ final class Binder {
             return Map.of();
         }
         boolean isTime = reference.unit().equalsIgnoreCase("TIMESTAMP");
-        String query = (isTime ? "SELECT to_json(epoch_ms(CAST((%s) AS TIMESTAMPTZ)))" : "SELECT to_json((%s))")
-                .formatted(reference.moment());
+        String query = (isTime ? TIME_IN_MS : "SELECT to_json((%s))").formatted(reference.moment());
         if (!references(Tokens.of(query)).isEmpty()) {
             throw Failure.INVALID.because("an AT clause cannot read a table");
         }

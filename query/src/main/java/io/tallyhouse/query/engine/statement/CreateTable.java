@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -41,22 +43,31 @@ final class CreateTable {
         } else {
             tokens.expectEnd();
         }
-        List<Types.NestedField> fields = columns;
-        Schema schema = Changes.checked(() -> TypeUtil.assignIncreasingFreshIds(new Schema(fields)));
+
+        Schema schema = TypeUtil.assignIncreasingFreshIds(new Schema(columns));
         ReadQuery.requireDistinctNames(schema);
-        NewTable wanted =
-                new NewTable(schema, Changes.checked(() -> TableClauses.spec(schema, partitioning)), properties);
+        NewTable wanted = new NewTable(schema, TableClauses.spec(schema, partitioning), properties);
         if (replaced.isPresent()) {
             return replace(session, replaced.get(), wanted, query);
         }
-        Change.Builder change = query.isEmpty()
-                ? wanted.createEmpty(session.tenant(), session.spelling(name, false))
-                : create(session, name, wanted, query.get());
+        TableIdentifier spelled = session.spelling(name, false);
+        Change.Builder change;
+        try {
+            change = query.isEmpty()
+                    ? wanted.createEmpty(session.tenant(), spelled)
+                    : create(session, spelled, wanted, query.get());
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.ALREADY_EXISTS || !(mayExist || replaces)) {
+                throw refused;
+            }
+            return mayExist ? Plan.NOTHING : Plan.Write.overtaken(refused);
+        }
+        change.setMayBeOvertaken(replaces);
         return Plan.Write.of(mayExist ? Changes.tolerating(change, Failure.ALREADY_EXISTS) : change);
     }
 
-    private static Change.Builder create(Session session, Name name, NewTable wanted, String query) {
-        Redefinition staged = Redefinition.stage(session.tenant(), session.spelling(name, false), wanted);
+    private static Change.Builder create(Session session, TableIdentifier name, NewTable wanted, String query) {
+        Redefinition staged = Redefinition.stage(session.tenant(), name, wanted);
         session.load(query);
         return staged.commit(session.writer().write(query, staged.destination()), false);
     }

@@ -2,7 +2,7 @@ package io.tallyhouse.query.engine.statement;
 
 import com.google.common.base.Ascii;
 import io.tallyhouse.query.engine.scan.PinnedTable;
-import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +12,8 @@ import org.apache.iceberg.types.Types;
 
 /** INSERT, from a query or from VALUES. */
 final class Insert {
+    private static final String[] MODIFIERS = {"ORDER BY", "LIMIT", "OFFSET"};
+
     private Insert() {}
 
     static Plan plan(Session session, String with, Tokens tokens) {
@@ -39,11 +41,19 @@ final class Insert {
      * rounded. So, as in DuckDB's own INSERT, each value is cast by itself.
      */
     private static Optional<String> typedValues(PinnedTable table, List<String> columns, Tokens tokens) {
-        if (!tokens.accept("VALUES")) {
+        Tokens list = tokens.until(MODIFIERS);
+        String modifiers = " " + tokens.text();
+        if (list.peek("(")) {
+            Tokens inside = list.parenthesized();
+            return list.isEmpty()
+                    ? typedValues(table, columns, inside).map(rows -> "(" + rows + ")" + modifiers)
+                    : Optional.empty();
+        }
+        if (!list.accept("VALUES")) {
             return Optional.empty();
         }
         List<String> rows = new ArrayList<>();
-        for (Tokens row : tokens.list()) {
+        for (Tokens row : list.list()) {
             List<Tokens> values = row.parenthesized().list();
             if (!row.isEmpty() || values.size() != columns.size()) {
                 return Optional.empty();
@@ -55,10 +65,10 @@ final class Insert {
                 typed.add(
                         Ascii.equalsIgnoreCase(value, "DEFAULT")
                                 ? "NULL"
-                                : column == null ? value : Sql.cast(value, column.type()));
+                                : column == null ? value : SqlTypes.asDeclared(value, column));
             }
             rows.add("(" + String.join(", ", typed) + ")");
         }
-        return Optional.of("VALUES " + String.join(", ", rows));
+        return Optional.of("VALUES " + String.join(", ", rows) + modifiers);
     }
 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
@@ -18,7 +19,7 @@ final class Merge {
         ONLY_IN_TARGET
     }
 
-    private static final String SOURCE = Sql.name("#source");
+    private static final String SOURCE = Sql.hidden("source");
 
     private final Target target;
     private final String with;
@@ -26,41 +27,46 @@ final class Merge {
     private final String alias;
     private final Map<Rows, StringBuilder> cases = new EnumMap<>(Rows.class);
 
-    private Merge(Target target, String with, String source) {
+    private Merge(Target target, String with, String source, String alias) {
         this.target = target;
         this.with = with;
-        this.source = "SELECT * FROM " + source;
-        JsonNode from = Sql.json(target.session().sandbox().run(References.treeOf(this.source)))
-                .at("/statements/0/node/from_table");
-        if (from.isMissingNode() || from.path("type").asText().equals("JOIN")) {
-            throw Failure.UNSUPPORTED.because("the source of a MERGE is one table, or a query in parentheses");
-        }
-        this.alias = Sql.name(from.path("alias").asText(from.path("table_name").asText("source")));
+        this.source = source;
+        this.alias = alias;
     }
 
     static Plan plan(Session session, String with, Tokens tokens) {
         Target target = Target.read(session, tokens);
         tokens.expect("USING");
-        Merge merge = new Merge(target, with, tokens.until("ON", "USING").text());
-        String condition = merge.condition(tokens);
+        String source = "SELECT * FROM " + tokens.until("ON", "USING").text();
+        String alias = aliasOf(source, session);
+        // Tables of two namespaces may share a name, which must then be taken for neither.
+        Merge merge = Ascii.equalsIgnoreCase(alias, target.alias())
+                ? new Merge(target.withHiddenAlias(), with, source, SOURCE)
+                : new Merge(target, with, source, alias);
+        String condition = condition(tokens);
         while (tokens.accept("WHEN")) {
             merge.addClause(tokens.until("WHEN"));
         }
         tokens.expectEnd();
-        return target.apply(with, merge.edits(condition), true);
+        return merge.target.apply(with, merge.edits(condition), true);
     }
 
-    private String condition(Tokens tokens) {
+    private static String aliasOf(String source, Session session) {
+        JsonNode from =
+                Sql.json(session.sandbox().run(References.treeOf(source))).at("/statements/0/node/from_table");
+        if (from.isMissingNode() || from.path("type").asText().equals("JOIN")) {
+            throw Failure.UNSUPPORTED.because("the source of a MERGE is one table, or a query in parentheses");
+        }
+        String unnamed = from.at("/function/function_name").asText("unnamed_subquery");
+        return Sql.name(from.path("alias").asText(from.path("table_name").asText(unnamed)));
+    }
+
+    private static String condition(Tokens tokens) {
         if (tokens.accept("ON")) {
-            return "(" + tokens.until("WHEN").text() + ")";
+            return "ON (%s)".formatted(tokens.until("WHEN").text());
         }
         tokens.expect("USING");
-        return String.join(
-                " AND ",
-                tokens.parenthesized().list().stream()
-                        .map(column -> Sql.name(column.identifier()))
-                        .map(column -> "%s.%s = %s.%s".formatted(target.alias(), column, alias, column))
-                        .toList());
+        return "USING (%s)".formatted(Sql.list(tokens.parenthesized().list(), column -> Sql.name(column.identifier())));
     }
 
     /** The source is read once, so that all three joins see the same rows even if it draws them at random. */
@@ -72,13 +78,13 @@ final class Merge {
             parts.add(
                     switch (rows) {
                         case MATCHED ->
-                            "%s FROM %s JOIN %s ON %s"
+                            "%s FROM %s JOIN %s %s"
                                     .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
                         case ONLY_IN_SOURCE ->
-                            "%s FROM %s ANTI JOIN %s ON %s"
+                            "%s FROM %s ANTI JOIN %s %s"
                                     .formatted(Target.selectInsertion(edit), sourceRows, target.relation(), condition);
                         case ONLY_IN_TARGET ->
-                            "%s FROM %s ANTI JOIN %s ON %s"
+                            "%s FROM %s ANTI JOIN %s %s"
                                     .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
                     });
         });

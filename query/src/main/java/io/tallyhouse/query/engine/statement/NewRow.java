@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +69,7 @@ final class NewRow {
 
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
-        return Sql.cast(given == null ? otherwise.apply(column) : given, column.type());
+        return Sql.cast(given == null ? otherwise.apply(column) : SqlTypes.asDeclared(given, column), column.type());
     }
 
     private void set(String name, String expression) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Change;
 import java.util.function.Supplier;
 
@@ -13,6 +15,13 @@ public sealed interface Plan {
     record Write(Supplier<Change> proposals) implements Plan {
         public static Write of(Change.Builder change) {
             return new Write(change::build);
+        }
+
+        /** It makes the statement start over. */
+        static Write overtaken(RequestException cause) {
+            return new Write(() -> {
+                throw Failure.CONFLICT.because(cause.getMessage(), cause);
+            });
         }
     }
 }

@@ -29,15 +29,17 @@ public final class Session {
     private final Sandbox sandbox;
     private final Scans scans;
     private final Sources sources;
+    private final Binding binding;
     private final Binder binder;
     private final SqlTypes types = new SqlTypes();
 
-    public Session(Statement statement, Tenant tenant, Sandbox sandbox, Scans scans, Sources sources) {
+    public Session(Statement statement, Tenant tenant, Sandbox sandbox, Scans scans, Sources sources, Binding binding) {
         this.statement = statement;
         this.tenant = tenant;
         this.sandbox = sandbox;
         this.scans = scans;
         this.sources = sources;
+        this.binding = binding;
         this.binder = new Binder(sandbox, scans, sources);
     }
 
@@ -55,6 +57,10 @@ public final class Session {
 
     Scans scans() {
         return scans;
+    }
+
+    Binding binding() {
+        return binding;
     }
 
     TableWriter writer() {
@@ -101,9 +107,12 @@ public final class Session {
      * @param rewrites whether it will remove files, which compaction must then leave alone
      */
     Optional<PinnedTable> findTarget(Name name, boolean rewrites) {
-        return sources.find(name.spellings(home()), "", () -> Map.of("reserve", rewrites))
+        List<TableIdentifier> spellings = name.spellings(home());
+        Optional<PinnedTable> target = sources.find(spellings, "", () -> Map.of("reserve", rewrites))
                 .map(found -> Optional.ofNullable(found.table())
                         .orElseThrow(() -> Failure.INVALID.because(found.name() + " is a view, not a table")));
+        binding.require(spellings.getFirst(), target.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
+        return target;
     }
 
     PinnedTable target(Name name, boolean rewrites) {
@@ -115,8 +124,12 @@ public final class Session {
     /** The spelling under which a table or view exists, or else the one for a new one. */
     TableIdentifier spelling(Name name, boolean isView) {
         List<TableIdentifier> spellings = name.spellings(home());
-        TableIdentifier written = spellings.getFirst();
-        return spellings.size() > 1 && exists(written, isView) ? written : newName(name);
+        return spellings.size() == 1
+                ? spellings.getFirst()
+                : spellings.stream()
+                        .filter(each -> exists(each, isView))
+                        .findFirst()
+                        .orElseGet(() -> newName(name));
     }
 
     /** Its namespace is spelled as it exists. */

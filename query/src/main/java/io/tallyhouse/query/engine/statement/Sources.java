@@ -90,8 +90,11 @@ public final class Sources implements AutoCloseable {
 
     /** @param moment tells apart the snapshots of one table; empty for the head */
     Optional<Found> find(List<TableIdentifier> spellings, String moment, Supplier<Map<String, ?>> terms) {
-        for (TableIdentifier name : spellings) {
-            String key = String.join("\u001f", name.namespace().levels()) + "\u001e" + name.name() + "\u001e" + moment;
+        List<TableIdentifier> chosen = spellings.stream()
+                .filter(name -> saved.containsKey(key(name, moment)))
+                .toList();
+        for (TableIdentifier name : chosen.isEmpty() ? spellings : chosen) {
+            String key = key(name, moment);
             if (!found.containsKey(key)) {
                 Source before = saved.get(key);
                 Optional<Found> fresh = before == null ? lookUp(name, terms.get()) : Optional.of(resume(name, before));
@@ -113,6 +116,10 @@ public final class Sources implements AutoCloseable {
             store.accept(all);
             saved = all;
         }
+    }
+
+    private static String key(TableIdentifier name, String moment) {
+        return String.join("\u001f", name.namespace().levels()) + "\u001e" + name.name() + "\u001e" + moment;
     }
 
     private Optional<Found> lookUp(TableIdentifier name, Map<String, ?> terms) {

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.statement;
 
 import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,17 +46,17 @@ final class TableClauses {
     static PartitionSpec spec(Schema schema, Tokens fields) {
         PartitionSpec.Builder spec = PartitionSpec.builderFor(schema).caseSensitive(false);
         for (Tokens field : fields.isEmpty() ? List.<Tokens>of() : fields.list()) {
-            String first = field.name().toString();
+            Name first = field.name();
             if (field.isEmpty()) {
-                spec.identity(first);
+                spec.identity(first.pathIn(schema));
                 continue;
             }
             Tokens arguments = field.parenthesized();
             field.expectEnd();
-            String transform = Ascii.toLowerCase(first);
+            String transform = Ascii.toLowerCase(first.toString());
             int width = transform.matches("bucket|truncate") ? arguments.number() : 0;
             arguments.accept(",");
-            String column = arguments.name().toString();
+            String column = arguments.name().pathIn(schema);
             arguments.expectEnd();
             switch (transform) {
                 case "year", "years" -> spec.year(column);

@@ -25,8 +25,8 @@ import org.apache.iceberg.types.Types;
  * once; the files that it touches are then written anew, so that a deleted row is in no file of the new snapshot.
  */
 record Target(Session session, PinnedTable table, String alias, Scan scan) {
-    private static final String EDITS = Sql.name("#edits");
-    private static final String TOUCHED = Sql.name("#touched");
+    private static final String EDITS = Sql.hidden("edits");
+    private static final String TOUCHED = Sql.hidden("touched");
 
     static Target read(Session session, Tokens tokens) {
         Name name = tokens.name();
@@ -34,6 +34,11 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
         String alias = Sql.name(hasAlias ? tokens.identifier() : name.last());
         PinnedTable table = session.target(name, true);
         return new Target(session, table, alias, session.scans().declare(Binder.TARGET, table, true));
+    }
+
+    /** The same table, which the statement's expressions then cannot name. */
+    Target withHiddenAlias() {
+        return new Target(session, table, Sql.hidden("into"), scan);
     }
 
     /** For a FROM clause. */
@@ -45,14 +50,13 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
         return alias + "." + Sql.name(column.name());
     }
 
-    /** The start of a query for edits of the target's rows. */
+    /** The start of a query for edits of the target's rows. It has no aliases, which the tenant's expressions would see. */
     String selectEdit(String edit) {
-        return "SELECT %s.%s AS file_id, %s.%s AS place, %s AS edit"
-                .formatted(alias, ReadQuery.FILE, alias, ReadQuery.ROW, edit);
+        return "SELECT %s.%s, %s.%s, %s".formatted(alias, ReadQuery.FILE, alias, ReadQuery.ROW, edit);
     }
 
     static String selectInsertion(String edit) {
-        return "SELECT NULL::UUID AS file_id, NULL::BIGINT AS place, %s AS edit".formatted(edit);
+        return "SELECT NULL::UUID, NULL::BIGINT, " + edit;
     }
 
     /** An edit is a struct with the row that takes the old one's place, which may be NULL. A NULL edit changes nothing. */
@@ -62,10 +66,13 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
 
     /** @param writesRows false if every new row is NULL, so that it does not matter how often a row is matched */
     Plan apply(String with, String edits, boolean writesRows) {
-        String bound = session.bind("%s SELECT * FROM (%s) WHERE edit IS NOT NULL".formatted(with, edits));
+        String bound = session.bind("%s FROM (%s) AS edits(file_id, place, edit)".formatted(with, edits));
         refuseWholeRows(Sql.json(session.sandbox().run(References.treeOf(edits))));
         session.load(bound);
-        session.sandbox().run("CREATE TEMP TABLE %s AS %s".formatted(EDITS, bound));
+        // As a filter of the query, this would be pushed down, and work out edits of rows that the statement leaves
+        // out.
+        String dropUnchanged = "DELETE FROM %s WHERE edit IS NULL".formatted(EDITS);
+        session.sandbox().run("CREATE TEMP TABLE %s AS %s".formatted(EDITS, bound), dropUnchanged);
         long places = count("count(DISTINCT (file_id, place)) FILTER (file_id IS NOT NULL)");
         if (writesRows && places != count("count(file_id)")) {
             throw Failure.INVALID.because(
@@ -102,9 +109,13 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
                     : names.size() == 1 ? names.get(0).asText() : "";
             boolean isAlias = Ascii.equalsIgnoreCase(Sql.name(name), alias)
                     && (kind.equals("STAR") || table.schema().asStruct().caseInsensitiveField(name) == null);
-            if (isAlias || (kind.equals("STAR") && node.path("columns").asBoolean())) {
+            if (isAlias
+                    || (kind.equals("STAR") && node.path("columns").asBoolean())
+                    || (kind.equals("POSITIONAL_REFERENCE")
+                            && node.path("index").asInt()
+                                    > table.schema().columns().size())) {
                 throw Failure.UNSUPPORTED.because(
-                        "name the columns: an UPDATE, DELETE or MERGE cannot use COLUMNS, or %s as a whole row"
+                        "name the columns: an UPDATE, DELETE or MERGE cannot use COLUMNS, a position, or %s as a whole row"
                                 .formatted(alias));
             }
         }

@@ -82,22 +82,24 @@ final class Views {
         Tenant tenant = session.tenant();
         return new Plan.Write(() -> {
             Optional<ViewMetadata> base = replaces ? Sources.ifPresent(() -> load(tenant, name)) : Optional.empty();
+            session.binding().require(name, base.map(ViewMetadata::uuid), Failure.NO_SUCH_VIEW);
             Change.Builder change = base.isPresent()
                     ? replace(route(tenant, name), base.get(), version, schema)
                     : Changes.post(
-                            tenant.route(name.namespace()).to("views"),
-                            ImmutableCreateViewRequest.builder()
-                                    .name(name.name())
-                                    .schema(schema)
-                                    .viewVersion(version)
-                                    .build());
+                                    tenant.route(name.namespace()).to("views"),
+                                    ImmutableCreateViewRequest.builder()
+                                            .name(name.name())
+                                            .schema(schema)
+                                            .viewVersion(version)
+                                            .build())
+                            .setMayBeOvertaken(replaces && !session.exists(name, false));
             return (mayExist ? Changes.tolerating(change, Failure.ALREADY_EXISTS) : change).build();
         });
     }
 
     private static Change.Builder replace(Route view, ViewMetadata base, ImmutableViewVersion version, Schema schema) {
-        ViewMetadata next = Changes.checked(() ->
-                ViewMetadata.buildFrom(base).setCurrentVersion(version, schema).build());
+        ViewMetadata next =
+                ViewMetadata.buildFrom(base).setCurrentVersion(version, schema).build();
         return Changes.post(
                 view, new UpdateTableRequest(UpdateRequirements.forReplaceView(base, next.changes()), next.changes()));
     }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 final class Lexer {
     private static final String SPACE = "\\s\\p{Z}\\u200B-\\u200F\\u2060\\uFEFF";
     private static final String LETTER = "[A-Za-z_[^\\x00-\\x7F]&&[^" + SPACE + "]]";
+    private static final String DIGITS = "\\d++(?:_\\d++)*+";
     private static final Pattern NEXT = Pattern.compile(
             String.join(
                     "|",
@@ -21,7 +22,7 @@ final class Lexer {
                     "(?<dollars>\\$(?:" + LETTER + "(?:" + LETTER + "|\\d)*+)?\\$)",
                     "[eE]'(?:[^'\\\\]++|''|\\\\.)*+'",
                     "(?<word>" + LETTER + "(?:" + LETTER + "|[\\d$])*+)",
-                    "\\d++",
+                    DIGITS + "(?:\\.(?:" + DIGITS + ")?+)?+(?:[eE][+-]?+" + DIGITS + ")?+",
                     "(?<open>['\"\\x00])",
                     "."),
             Pattern.DOTALL);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.tallyhouse.client.http.Json;
 import io.tallyhouse.model.Failure;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Function;
@@ -19,7 +20,24 @@ public final class Sql {
     /** As a tree it takes ten times this, on the node's own heap. */
     public static final int MAX_JSON_CHARS = 16 << 20;
 
+    private static final String HIDDEN = "#" + Long.toUnsignedString(new SecureRandom().nextLong(), 36);
+
     private Sql() {}
+
+    /** A name of our own, quoted, that no tenant's column can have and no tenant's SQL can guess. */
+    public static String hidden(String role) {
+        return name(HIDDEN + role);
+    }
+
+    public static boolean isHidden(String name) {
+        return name.startsWith(HIDDEN);
+    }
+
+    /** DuckDB's errors suggest the names that are in scope. */
+    public static String withoutHidden(String message) {
+        String hidden = "\"?(?:[^\\s\"]*\\.)?" + HIDDEN + "\\w*\"?";
+        return message.replaceAll(", " + hidden + "|" + hidden + "(?:, )?", "");
+    }
 
     public static String name(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';

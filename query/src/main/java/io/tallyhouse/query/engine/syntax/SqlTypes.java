@@ -1,9 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
+import com.google.common.base.Strings;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -12,10 +15,18 @@ import org.apache.iceberg.types.Types;
 public final class SqlTypes {
     /** A quoted field name is matched first, so that nothing in it is taken for a type. */
     private static final Pattern LOST_IN_ARROW = Pattern.compile(
-            "(\"[^\"]*+\")|\\b(?:ENUM\\((?:'[^']*+'|, )*+\\)|(?:UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY)(?=[,)\\[]|$))");
+            "(\"[^\"]*+\")|\\b(?:ENUM\\((?:'[^']*+'|, )*+\\)|(?:UTINYINT|USMALLINT|UINTEGER|UBIGINT|UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY)(?=[,)\\[]|$))");
 
     /** A struct without field names, which no cast can spell. */
     private static final Pattern UNNAMED = Pattern.compile("STRUCT\\([A-Z_]++(?: WITH TIME ZONE)?[,()\\[]");
+
+    private static final Map<String, String> WIDENED =
+            Map.of("UTINYINT", "INTEGER", "USMALLINT", "INTEGER", "UINTEGER", "BIGINT", "UBIGINT", "DECIMAL(20,0)");
+
+    /** Types to which a value is cast otherwise than to the one that stores them. A column's comment keeps them. */
+    private static final Pattern CAST_OTHERWISE = Pattern.compile("(JSON|TIMESTAMP_S|TIMESTAMP_MS)(\\[])*+");
+
+    private static final String DECLARED = "Declared as ";
 
     private int lastId;
 
@@ -23,13 +34,39 @@ public final class SqlTypes {
     public SqlTypes() {}
 
     public static String name(Type type) {
+        return name(type, field -> name(field.type()));
+    }
+
+    /** Casts a value to the type that its column was declared with. */
+    public static String asDeclared(String value, Types.NestedField column) {
+        return "CAST((%s) AS %s)".formatted(value, declaredName(column));
+    }
+
+    /** Whether its comment gives a declared type that its own type can still stand for. */
+    public static boolean isDeclared(Types.NestedField field) {
+        String comment = Strings.nullToEmpty(field.doc());
+        String declared = comment.startsWith(DECLARED) ? comment.substring(DECLARED.length()) : "";
+        return CAST_OTHERWISE.matcher(declared).matches()
+                && name(new SqlTypes().field(field.name(), declared).type()).equals(name(field.type()));
+    }
+
+    private static String declaredName(Types.NestedField field) {
+        return isDeclared(field)
+                ? field.doc().substring(DECLARED.length())
+                : name(field.type(), SqlTypes::declaredName);
+    }
+
+    private static String name(Type type, Function<Types.NestedField, String> inner) {
         return switch (type) {
+            case Types.StructType struct
+            when struct.fields().isEmpty() ->
+                throw Failure.UNSUPPORTED.because("SQL has no type for a struct with no fields; drop that column");
             case Types.StructType struct ->
                 "STRUCT(%s)"
                         .formatted(
-                                Sql.list(struct.fields(), field -> Sql.name(field.name()) + " " + name(field.type())));
-            case Types.ListType list -> name(list.elementType()) + "[]";
-            case Types.MapType map -> "MAP(%s, %s)".formatted(name(map.keyType()), name(map.valueType()));
+                                Sql.list(struct.fields(), field -> Sql.name(field.name()) + " " + inner.apply(field)));
+            case Types.ListType list -> inner.apply(list.fields().getFirst()) + "[]";
+            case Types.MapType map -> "MAP(%s)".formatted(Sql.list(map.fields(), inner));
             case Types.DecimalType decimal -> "DECIMAL(%d,%d)".formatted(decimal.precision(), decimal.scale());
             case Types.TimestampType time -> time.shouldAdjustToUTC() ? "TIMESTAMP WITH TIME ZONE" : "TIMESTAMP";
             default ->
@@ -49,26 +86,24 @@ public final class SqlTypes {
      * bytes, and Arrow's JDBC driver misreads unsigned numbers.
      */
     public static String castForArrow(String described) {
-        return switch (described) {
-            case "UTINYINT", "USMALLINT" -> "::INTEGER";
-            case "UINTEGER" -> "::BIGINT";
-            case "UBIGINT" -> "::DECIMAL(20,0)";
-            default -> {
-                String kept =
-                        LOST_IN_ARROW.matcher(described).replaceAll(match -> match.group(1) == null ? "VARCHAR" : "$1");
-                if (described.contains("UNION(")
-                        || (!kept.equals(described)
-                                && UNNAMED.matcher(described).find())) {
-                    yield "::VARCHAR";
-                }
-                yield kept.equals(described) ? "" : "::" + kept;
-            }
-        };
+        String kept = LOST_IN_ARROW
+                .matcher(described)
+                .replaceAll(match -> match.group(1) == null ? WIDENED.getOrDefault(match.group(), "VARCHAR") : "$1");
+        if (described.contains("UNION(")
+                || (!kept.equals(described) && UNNAMED.matcher(described).find())) {
+            return "::VARCHAR";
+        }
+        return kept.equals(described) ? "" : "::" + kept;
     }
 
     /** @param described a type as DuckDB's DESCRIBE spells it */
     public Types.NestedField field(String name, String described) {
-        return Types.NestedField.optional(nextId(), name, read(Tokens.of(described), name));
+        return field(name, Tokens.of(described), name);
+    }
+
+    private Types.NestedField field(String name, Tokens type, String column) {
+        String comment = CAST_OTHERWISE.matcher(type.text()).matches() ? DECLARED + type.text() : null;
+        return Types.NestedField.optional(nextId(), name, read(type, column), comment);
     }
 
     private int nextId() {
@@ -123,7 +158,7 @@ public final class SqlTypes {
             if (member.isEmpty() || member.peek("(", "[")) {
                 throw Failure.UNSUPPORTED.because("the fields of column %s need names".formatted(column));
             }
-            fields.add(Types.NestedField.optional(nextId(), name, read(member, column)));
+            fields.add(field(name, member, column));
         }
         return Types.StructType.of(fields);
     }

@@ -12,9 +12,11 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.StoredBody;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.UUIDUtil;
 
@@ -42,11 +44,14 @@ public final class Changes {
         return change.addAllTolerated(Arrays.stream(failures).map(Failure::name).toList());
     }
 
-    /** Iceberg's builders refuse a bad definition with exceptions of their own. */
+    /** Iceberg and Avro refuse a bad definition with exceptions of their own, which another try would only repeat. */
     public static <T> T checked(Supplier<T> building) {
         try {
             return building.get();
-        } catch (IllegalArgumentException | IllegalStateException | ValidationException illegal) {
+        } catch (IllegalArgumentException
+                | IllegalStateException
+                | ValidationException
+                | AvroRuntimeException illegal) {
             throw Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal);
         }
     }
@@ -54,7 +59,7 @@ public final class Changes {
     /** The key is made only now, since the catalog refuses one that is an hour old, as a long query's id would be. */
     public static Change seal(Tenant tenant, Change change) {
         Change.Builder sealed =
-                change.toBuilder().setKey(UUIDUtil.generateUuidV7().toString());
+                change.toBuilder().setKey(newKey(tenant.rest().nodes().clock()).toString());
         if (!change.hasStoredBody() || change.getBody().size() <= MAX_INLINE_BYTES) {
             return sealed.clearStoredBody().build();
         }
@@ -79,6 +84,9 @@ public final class Changes {
                             Resend.WITH_KEY,
                             UUID.fromString(change.getKey()));
         } catch (RequestException refused) {
+            if (change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS) {
+                throw Failure.CONFLICT.because(refused.getMessage(), refused);
+            }
             if (!change.getToleratedList().contains(refused.failure().name())) {
                 throw refused;
             }
@@ -93,7 +101,22 @@ public final class Changes {
                 new Renewing<>(() -> StorageKeys.parse(tenant.rest().get(credentials)), StorageKeys::remainingLife));
     }
 
+    /** A UUIDv7 by the cluster's clock, since this machine's may be wrong. */
+    private static UUID newKey(InstantSource clock) {
+        UUID random = UUIDUtil.generateUuidV7();
+        return new UUID(
+                clock.millis() << Short.SIZE | (random.getMostSignificantBits() & 0xFFFF),
+                random.getLeastSignificantBits());
+    }
+
     private static byte[] read(Tenant tenant, StoredBody stored) {
-        return storage(tenant, stored.getTableUuid()).read(stored.getLocation(), 0, stored.getSizeBytes());
+        try {
+            return storage(tenant, stored.getTableUuid()).read(stored.getLocation(), 0, stored.getSizeBytes());
+        } catch (RequestException failed) {
+            // The store's refusal must not pass for the catalog's word on the change.
+            throw Resend.WITH_KEY.isSettledBy(failed.failure())
+                    ? Failure.EXPIRED.because("the commit can no longer be read: " + failed.getMessage(), failed)
+                    : failed;
+        }
     }
 }

@@ -53,7 +53,7 @@ final class CopyStatement {
                 new ArrayList<>(columns.stream().map(CopyStatement::checked).toList());
         List<String> keyNames = new ArrayList<>();
         for (String key : partitionKeys) {
-            keyNames.add(Sql.name("#part" + keyNames.size()));
+            keyNames.add(Sql.hidden("part" + keyNames.size()));
             selected.add(key + " AS " + keyNames.getLast());
         }
         // DuckDB, wherever it runs, misreads bloom filters: see BloomFilters.

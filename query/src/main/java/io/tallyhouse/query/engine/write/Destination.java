@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.write;
 
+import io.tallyhouse.query.engine.StoredBody;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
@@ -16,5 +17,10 @@ public record Destination(
 
     static Destination of(TableMetadata table) {
         return new Destination(table.uuid(), table.location(), table.schema(), table.spec(), table.properties());
+    }
+
+    /** Where a change's body goes if it is too large for the checkpoint. */
+    StoredBody.Builder forLargeBody() {
+        return StoredBody.newBuilder().setTableUuid(tableUuid).setLocation(location);
     }
 }

@@ -44,6 +44,7 @@ public final class Draft implements TableOperations {
                                 table,
                                 new UpdateTableRequest(
                                         UpdateRequirements.forUpdateTable(base, current.changes()), current.changes()))
+                        .setStoredBody(Destination.of(base).forLargeBody())
                         .build();
     }
 

@@ -59,8 +59,8 @@ public final class Redefinition {
         TableMetadata base = draft.current();
         draft.commit(
                 base,
-                Changes.checked(() -> base.buildReplacement(
-                        wanted.schema(), wanted.spec(), SortOrder.unsorted(), base.location(), wanted.properties())));
+                base.buildReplacement(
+                        wanted.schema(), wanted.spec(), SortOrder.unsorted(), base.location(), wanted.properties()));
         return new Redefinition(tenant, name, draft, false);
     }
 
@@ -122,6 +122,7 @@ public final class Redefinition {
                     SnapshotRef.MAIN_BRANCH, head == null ? null : head.snapshotId()));
         }
         return Changes.post(tenant.route(name), new UpdateTableRequest(requirements, updates))
+                .setStoredBody(destination().forLargeBody())
                 .setRows(TableWriter.rowsIn(files));
     }
 

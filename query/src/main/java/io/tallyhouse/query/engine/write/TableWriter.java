@@ -5,7 +5,6 @@ import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Change;
-import io.tallyhouse.query.engine.StoredBody;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
@@ -122,9 +121,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                         tenant.route(table.name()).to("commits"),
                         commit.withSummary(Map.of("tallyhouse.query-id", queryId.toString()))
                                 .toJson(table.uuid(), _ -> spec))
-                .setStoredBody(StoredBody.newBuilder()
-                        .setTableUuid(table.uuid().toString())
-                        .setLocation(table.location()))
+                .setStoredBody(Destination.of(table).forLargeBody())
                 .setRows(rows)
                 .build();
     }

@@ -1,0 +1,174 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.model.Failure.INVALID;
+import static io.tallyhouse.model.Failure.UNSUPPORTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.write.Draft;
+import java.time.Instant;
+import java.util.List;
+import org.apache.iceberg.Partitioning;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement is rewritten before DuckDB sees it, and must still mean what it would mean there. */
+class SqlDialectIT extends SqlTest {
+    private static final String ROWS = """
+            CREATE TABLE t AS FROM (VALUES (1, '10', 0, 0::DOUBLE, {city: 'Oslo', zip: 1}), (2, 'n/a', 0, 0, NULL))
+            AS v(id, s, n, f, geo)""";
+
+    @Test
+    void noNameOfTheRewritingCanBeUsedOrIsSuggested() {
+        run(ROWS);
+        for (String column : List.of("file_id", "place", "edit", "\"#file\"", "\"#row\"", "t.\"#row\"", "#7")) {
+            for (String sql : List.of(
+                    "DELETE FROM t WHERE %s IS NOT NULL",
+                    "UPDATE t SET s = %s",
+                    "MERGE INTO t USING (SELECT 1 AS k) ON id = k WHEN MATCHED THEN UPDATE SET s = %s",
+                    "MERGE INTO t USING (SELECT 3 AS k) ON id = k WHEN NOT MATCHED THEN INSERT (s) VALUES (%s)")) {
+                assertThatThrownBy(() -> run(sql.formatted(column)), sql, column)
+                        .isInstanceOf(RequestException.class)
+                        .message()
+                        .doesNotContainPattern("#\\w{8}");
+            }
+        }
+        assertThatThrownBy(() -> run("DELETE FROM t WHERE EXISTS (FROM memory.main.\"#target\")"))
+                .hasMessageContaining("there is no table");
+        assertThat(table("t").head().snapshotId()).isEqualTo(1);
+    }
+
+    @Test
+    void aColumnMayHaveAnyName() {
+        both(
+                "CREATE TABLE t AS SELECT 1 AS \"#row\", 2 AS \"#file\", 3 AS \"#part0\", 4 AS file_id, 5 AS place, 6 AS edit");
+        run("ALTER TABLE t SET PARTITIONED BY (place)");
+        both("INSERT INTO t VALUES (7, 8, 9, 10, 11, 12)");
+        both("UPDATE t SET edit = \"#row\" + place, \"#part0\" = file_id WHERE \"#file\" = 8");
+
+        assertSameAsPlain("FROM t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = s::INT WHERE TRY_CAST(s AS INT) IS NOT NULL",
+                "UPDATE t SET n = s::INT FROM (VALUES (1), (3)) AS good(k) WHERE id = k",
+                "MERGE INTO t USING (VALUES (1), (3)) AS good(k) ON id = k WHEN MATCHED THEN UPDATE SET n = s::INT",
+                "UPDATE t SET s = 1., n = 2",
+                "UPDATE t SET f = id / 1_00. WHERE id = 1.e0",
+                "INSERT INTO t (id, f) VALUES (3, 5.)",
+                "INSERT INTO t (id, s) ((VALUES (3, 1), (4, 2.5)))",
+                "INSERT INTO t (id, s) VALUES (3, 1), (4, 2.5) ORDER BY 1",
+                "ALTER TABLE t DROP COLUMN IF EXISTS \"geo.city\"",
+                "MERGE INTO t USING (VALUES (2), (3)) AS v(id) USING (id) WHEN MATCHED THEN UPDATE SET n = id"
+                        + " WHEN NOT MATCHED THEN INSERT (id) VALUES (id)"
+            })
+    void writesWhatDuckDbWrites(String sql) {
+        both(ROWS);
+        both(sql);
+
+        assertThat(rows("FROM t ORDER BY id")).isEqualTo(plain.rows("FROM t ORDER BY id"));
+    }
+
+    @Test
+    void aSourceWithTheTargetsNameIsNeverTakenForIt() {
+        List.of(ROWS, "CREATE SCHEMA staging", "CREATE TABLE staging.t AS SELECT 1 AS id")
+                .forEach(this::both);
+
+        assertRefused(INVALID, "", "MERGE INTO t USING staging.t ON t.id = t.id WHEN MATCHED THEN DELETE");
+        both("MERGE INTO t USING staging.t USING (id) WHEN MATCHED THEN DELETE");
+        assertSameAsPlain("FROM t");
+    }
+
+    @Test
+    void aTableIsFoundByTheWordsThatCreatedIt() {
+        List.of(
+                        "CREATE SCHEMA \"Sales\"",
+                        "CREATE TABLE Sales.Orders AS SELECT 5 AS a",
+                        "CREATE OR REPLACE TABLE Sales.Orders AS SELECT a + 1 AS a FROM Sales.Orders",
+                        "ALTER TABLE Sales.Orders RENAME a TO b")
+                .forEach(this::run);
+
+        assertRows("SELECT b FROM Sales.Orders", "6");
+    }
+
+    @Test
+    void aValueIsCastToTheTypeThatItsColumnWasDeclaredWith() {
+        both("CREATE TABLE t (doc JSON, docs JSON[], s STRUCT(doc JSON), text VARCHAR)");
+        both("ALTER TABLE t ADD COLUMN second TIMESTAMP(0)");
+        both("INSERT INTO t VALUES ({k: 'x'}, [{k: 'x'}], {doc: ['y']}, {k: 'x'}, '2027-01-05 01:02:03.7')");
+        both("INSERT INTO t (doc) SELECT ['a']");
+        both("UPDATE t SET doc = {was: doc::VARCHAR} WHERE text IS NULL");
+
+        assertSameAsPlain("SELECT doc::TEXT, docs[1]::TEXT, s.doc::TEXT, text, second::TEXT FROM t");
+        assertRefused(INVALID, "Malformed JSON", "UPDATE t SET doc = 'abc'");
+    }
+
+    @Test
+    void aStructKeepsItsLastField() {
+        run("CREATE TABLE t AS SELECT 1 AS id, {x: 1} AS s");
+
+        assertRefused(INVALID, "last field", "ALTER TABLE t DROP COLUMN s.x");
+        table("t").updateSchema(schema -> schema.deleteColumn("s.x"));
+        assertRefused(UNSUPPORTED, "struct with no fields", "FROM t");
+    }
+
+    @Test
+    void unsignedNumbersAreWidenedAtAnyDepth() {
+        assertRows(
+                "SELECT [18446744073709551615::UBIGINT], {uinteger: [4294967295::UINTEGER], b: 255::UTINYINT}",
+                rows("SELECT [18446744073709551615::DECIMAL(20, 0)], {uinteger: [4294967295], b: 255}")
+                        .getFirst());
+    }
+
+    @Test
+    void nowIsTheStatementsOwnTime() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        rows("SELECT 1");
+        streaming.run(tenant, "INSERT INTO t VALUES (2)");
+        long before = Instant.now().toEpochMilli();
+
+        assertThat(Long.parseLong(rows("SELECT epoch_ms(now())").getFirst()))
+                .isBetween(before, Instant.now().toEpochMilli());
+        streaming.run(tenant, "INSERT INTO t VALUES (3)");
+        assertRows("FROM t AT (TIMESTAMP => now())", "1", "2", "3");
+    }
+
+    @Test
+    void aPartitionFieldsIdAndNameMeanOneThingInAllSpecs() {
+        run("CREATE TABLE t PARTITIONED BY (day(seen), bucket(4, id)) AS SELECT 1 AS id, DATE '2027-01-05' AS seen");
+        for (String fields : List.of("month(seen), bucket(8, id)", "bucket(4, id)", "day(seen), bucket(4, id)")) {
+            run("ALTER TABLE t SET PARTITIONED BY (%s)".formatted(fields));
+            run("INSERT INTO t FROM t LIMIT 1");
+        }
+
+        Table loaded = Draft.load(tenant, name("t")).table();
+        assertThat(loaded.specs()).hasSize(3);
+        assertThat(Partitioning.partitionType(loaded).fields())
+                .extracting(Types.NestedField::name)
+                .hasSize(4)
+                .doesNotHaveDuplicates();
+        assertRows("SELECT count(*) FROM t", "4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW v AS SELECT {'b': 1} AS a, 2 AS \"a.b\"",
+                "CREATE TABLE t WITH ('commit.manifest.target-size-bytes' = '8MB') AS SELECT 1 AS n",
+                "CREATE TABLE t PARTITIONED BY (\"a b\", a_x20b) AS SELECT 1 AS \"a b\", 2 AS a_x20b"
+            })
+    void whatIcebergRefusesIsTheStatementsOwnFailure(String sql) {
+        assertRefused(INVALID, "", sql);
+    }
+
+    private void both(String sql) {
+        plain.run(sql);
+        run(sql);
+    }
+}
