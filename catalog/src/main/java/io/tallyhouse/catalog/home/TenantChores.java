@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
@@ -42,7 +43,7 @@ record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
         for (int batch = 1; batch < batches && erased.getMore(); batch++) {
             erased = shards.propose(tenant.getHomeShard(), erase);
         }
-        boolean complete = !erased.getMore();
+        boolean complete = new QueryLedger(shards.groups()).eraseTenant(tenant.getTenant()) && !erased.getMore();
         for (int shard : erased.getAccount().getShardsList()) {
             complete &= lifecycle.deleteTenant(shard, tenant.getTenant());
         }

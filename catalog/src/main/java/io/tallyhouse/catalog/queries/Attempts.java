@@ -30,7 +30,13 @@ final class Attempts {
                         query.get().toBuilder().setProgress(held.getProgress()).setDueMs(leaseEndMs));
             }
         }
-        edits.read().due(Kind.TIMER, MAX_TIMERS).forEach(query -> fireTimer(query, edits));
+        for (QueryCommand.Beat.Held held : beat.getGivenUpList()) {
+            edits.read()
+                    .find(held.getId())
+                    .filter(row -> QueryStates.isHeld(row, held.getAttempt()))
+                    .ifPresent(query -> requeue(query.toBuilder(), edits));
+        }
+        edits.read().due(Kind.TIMER, MAX_TIMERS).forEach(query -> fireTimer(query, beat.getMaxLostLeases(), edits));
         edits.read()
                 .next(beat.getRoom())
                 .map(query -> edits.put(query.toBuilder()
@@ -68,16 +74,36 @@ final class Attempts {
                 end.hasResult() ? ended.setResult(end.getResult()).setProgress(1) : ended.setProblem(end.getProblem()));
     }
 
-    private static void fireTimer(Query query, QueryEdits edits) {
+    private static void fireTimer(Query query, int maxLostLeases, QueryEdits edits) {
         if (!QueryStates.isOpen(query)) {
             edits.forget(query.getId());
         } else if (!failIfLate(query, edits)) {
-            edits.put(query.toBuilder()
-                    .setState(Query.State.QUEUED)
-                    .clearWorker()
-                    .clearProgress()
-                    .setDueMs(query.getCommitting() ? Long.MAX_VALUE : query.getDeadlineMs()));
+            loseLease(query, maxLostLeases, edits);
         }
+    }
+
+    /** The query may be what ends its workers, and would then go on to end every one. */
+    private static void loseLease(Query query, int maxLostLeases, QueryEdits edits) {
+        int lost = query.getLostLeases() + 1;
+        if (maxLostLeases == 0) {
+            requeue(query.toBuilder(), edits);
+        } else if (lost < maxLostLeases) {
+            requeue(query.toBuilder().setLostLeases(lost), edits);
+        } else {
+            String cause = "%d workers died or fell silent while they ran the query".formatted(lost);
+            edits.put(QueryStates.ended(query, Query.State.FAILED, edits.now())
+                    .setProblem(QueryStates.problem(
+                            query.getCommitting()
+                                    ? Failure.UNKNOWN.because("the write may or may not have landed: " + cause)
+                                    : Failure.UNAVAILABLE.because(cause))));
+        }
+    }
+
+    private static void requeue(Query.Builder query, QueryEdits edits) {
+        edits.put(query.setState(Query.State.QUEUED)
+                .clearWorker()
+                .clearProgress()
+                .setDueMs(query.getCommitting() ? Long.MAX_VALUE : query.getDeadlineMs()));
     }
 
     private static boolean failIfLate(Query query, QueryEdits edits) {

@@ -75,6 +75,11 @@ public record QueryLedger(Groups groups) {
         propose(QueryCommand.newBuilder().setTidied(tidied));
     }
 
+    /** One step in removing a deleted tenant's queries, with their texts and results. Returns whether all are gone. */
+    public boolean eraseTenant(int tenant) {
+        return !propose(QueryCommand.newBuilder().setEraseTenant(tenant)).getMore();
+    }
+
     private QueryReply propose(QueryCommand.Builder command) {
         return await(groups.propose(
                 SHARD, ShardSection.QUERIES.address(command.build().toByteString())));

@@ -69,6 +69,10 @@ record QueryRows(Rows rows, LogPosition now) {
         return queries.stream().map(query -> shortened(forUser(query))).toList();
     }
 
+    List<Query> of(int tenant, int limit) {
+        return take(Kind.QUERY.of(tenant), Kind.QUERY.of(tenant + 1L), limit, Query.parser());
+    }
+
     List<Query> due(Kind kind, int limit) {
         return indexed(kind.start(), kind.of(now.logTimeMs() + 1), limit);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Query;
@@ -13,7 +14,9 @@ final class Tidyings {
     private static final int MAX_CLAIMED = 64;
     private static final int MAX_CLAIMED_BYTES = 1 << 20;
 
-    private Tidyings() {}
+    private static final int MAX_ERASED = 1000;
+
+ private Tidyings() {}
 
     /** Each is offered again after the lease, unless it is reported done. */
     static QueryReply.Builder claim(long leaseMs, QueryEdits edits) {
@@ -38,6 +41,19 @@ final class Tidyings {
                     .filter(query -> !QueryStates.isOpen(query) && query.getTidying() == step.getTidying())
                     .ifPresent(query -> advance(query, edits));
         }
+    }
+
+    /** Returns whether it has queries left. Nobody can resend its requests, so their keys need not be kept. */
+    static boolean eraseTenant(int tenant, QueryEdits edits) {
+        for (Query query : edits.read().of(tenant, MAX_ERASED)) {
+            if (query.getTidying() == Query.Tidying.FORGET) {
+                edits.forget(query.getId());
+            } else if (!query.getLifetimes().equals(Lifetimes.getDefaultInstance())) {
+                Query.State state = QueryStates.isOpen(query) ? Query.State.CANCELLED : query.getState();
+                edits.put(QueryStates.ended(query, state, edits.now()).clearLifetimes());
+            }
+        }
+        return !edits.read().of(tenant, 1).isEmpty();
     }
 
     private static void advance(Query query, QueryEdits edits) {

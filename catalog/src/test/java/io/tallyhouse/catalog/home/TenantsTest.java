@@ -1,5 +1,11 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import java.util.UUID;
 import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +122,30 @@ class TenantsTest {
         assertFails(Failure.NOT_FOUND, () -> tenants.status("acme"));
         assertThat(cluster.homeRows()).as("the id counter and a tombstone").isEqualTo(2);
         assertThat(tenants.create("acme", "new").tenant().id()).isGreaterThan(cluster.tenant.id());
+    }
+
+    @Test
+    void aDeletionWaitsForTheTenantsQueriesToBeErasedAndHasThatDoneAtOnce() {
+        QueryLedger ledger = new QueryLedger(cluster.groups);
+        long day = Duration.ofDays(1).toMillis();
+        QueryId id = QueryId.newBuilder().setTenant(cluster.tenant.id()).setUuid(new UUID(1, 1).toString()).build();
+        ledger.submit(QueryCommand.Submit.newBuilder()
+                .setId(id)
+                .setMaxOpen(1)
+                .setLifetimes(Lifetimes.newBuilder().setRunMs(day).setResultMs(day).setKeyMs(day)));
+
+        tenants.delete("acme");
+        cluster.sweepAfter(Duration.ofSeconds(10));
+        assertThat(tenants.list("", 10).items()).hasSize(1);
+        for (Query.Tidying step : List.of(Query.Tidying.RELEASE, Query.Tidying.ERASE)) {
+            Query claimed = ledger.claimTidying(Duration.ofSeconds(1)).getFirst().getQuery();
+            assertThat(claimed.getTidying()).isEqualTo(step);
+            ledger.tidied(List.of(claimed));
+        }
+        cluster.sweepAfter(Duration.ofSeconds(10));
+
+        assertThat(tenants.list("", 10).items()).isEmpty();
+        assertFails(Failure.NOT_FOUND, () -> ledger.find(id));
     }
 
     @Test

@@ -61,6 +61,12 @@ public final class DefinitionLimits {
 
     /** Engines cannot read a table in which one id means two partition fields. One that is so already may still change. */
     static void checkPartitionIds(TableMetadata before, TableMetadata after) {
+        for (PartitionSpec spec : after.specs()) {
+            require(
+                    before.specsById().containsKey(spec.specId())
+                            || spec.fields().stream().map(PartitionField::fieldId).distinct().count() == spec.fields().size(),
+                    "two fields of a partition spec have the same id");
+        }
         SetMultimap<Integer, String> known = partitionMeanings(before);
         partitionMeanings(after)
                 .asMap()

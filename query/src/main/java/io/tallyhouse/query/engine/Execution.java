@@ -73,8 +73,7 @@ final class Execution {
 
     private Outcome round(Sandbox sandbox, Scans scans) {
         if (saved.hasChange()) {
-            send(saved.getChange());
-            return count(saved.getChange(), sandbox, scans);
+            return count(send(saved.getChange()), sandbox, scans);
         }
         try (Sources sources = new Sources(tenant, saved.getSourcesMap(), this::save);
                 Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
@@ -95,7 +94,7 @@ final class Execution {
     }
 
     /** Some conflicts need only another request, as when a column was added meanwhile. */
-    private Change land(Plan.Write write) {
+    private long land(Plan.Write write) {
         Change last = Change.getDefaultInstance();
         for (int proposal = 1; ; proposal++) {
             Change change;
@@ -108,8 +107,7 @@ final class Execution {
             if (conflict != null && (change.equals(last) || proposal > MAX_PROPOSALS)) {
                 throw conflict;
             }
-            if (change.getMethod().isEmpty()) {
-                return change;
+            if (change.getMethod().isEmpty()) { return 0;
             }
             last = change;
             Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target)
@@ -118,8 +116,7 @@ final class Execution {
             attempt.saveBeforeCommit(next.toByteString());
             saved = next;
             try {
-                send(next.getChange());
-                return change;
+                return send(next.getChange());
             } catch (RequestException refused) {
                 if (!refused.equals(conflict)) {
                     throw refused;
@@ -128,9 +125,7 @@ final class Execution {
         }
     }
 
-    private void send(Change change) {
-        try {
-            Changes.send(tenant, change);
+    private long send(Change change) { try { return Changes.send(tenant, change);
         } catch (RequestException refused) {
             conflict = refused.failure() == Failure.CONFLICT ? refused : null;
             throw refused;
@@ -138,13 +133,13 @@ final class Execution {
     }
 
     /** The change has been made, so no failure here may pass for the statement's own. */
-    private Outcome count(Change made, Sandbox sandbox, Scans scans) {
+    private Outcome count(long rows, Sandbox sandbox, Scans scans) {
         try {
-            sandbox.export("SELECT %d::BIGINT AS count".formatted(made.getRows()), attempt.results());
+            sandbox.export("SELECT %d::BIGINT AS count".formatted(rows), attempt.results());
         } catch (RuntimeException failure) {
             throw Failure.UNKNOWN.because("cannot give the result: " + Throwables.getRootCause(failure), failure);
         }
-        return new Outcome(false, made.getRows(), scans.filesRead(), scans.bytesRead());
+        return new Outcome(false, rows, scans.filesRead(), scans.bytesRead());
     }
 
     private void save(Map<String, Source> sources) {

@@ -22,10 +22,11 @@ import java.util.function.Function;
 public final class Results {
     private static final String ROOT = ObjectStore.QUERY_RESULTS;
     private static final int LISTED = 1000;
-    private static final int USUAL_PAGE_BYTES = 1 << 20;
+    
 
     private final ObjectStore store;
     private final long maxBytes;
+ private final PageMemory memory = new PageMemory();
     /** Decoding takes a core from commits, and an unusual page takes tens of megabytes, so few do either at once. */
     private final Semaphore decoders = new Semaphore(2, true);
 
@@ -43,15 +44,10 @@ public final class Results {
     public <T> T read(Query query, int page, Function<byte[], T> decoder) {
         StoredObject object = store.stat(key(query.getId(), query.getResult().getRun(), page))
                 .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
-        Optional<byte[]> usual = Optional.of(object)
-                .filter(_ -> object.size() <= USUAL_PAGE_BYTES)
-                .map(this::bytesOf);
-        decoders.acquireUninterruptibly();
-        try {
-            return decoder.apply(usual.orElseGet(() -> bytesOf(object)));
-        } finally {
-            decoders.release();
-        }
+        return memory.holding(query.getId().getTenant(), object.size(), () -> {
+            byte[] bytes = bytesOf(object);
+            return PageMemory.holding(decoders, 1, () -> decoder.apply(bytes));
+        });
     }
 
     private byte[] bytesOf(StoredObject object) {

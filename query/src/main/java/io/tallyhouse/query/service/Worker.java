@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
@@ -25,6 +26,11 @@ final class Worker implements AutoCloseable {
     private static final Duration BEAT = Duration.ofMillis(300);
 
     private static final Duration RIGHTS_CHECK = Duration.ofSeconds(2);
+
+    /** Enough for a crash of each of three nodes in turn. A worker that is stopped hands its queries back. */
+    private static final int MAX_LOST_LEASES = 4;
+
+    private static final Duration HANDING_BACK = Duration.ofSeconds(2);
 
     private final String node;
     private final Workshop workshop;
@@ -71,14 +77,26 @@ final class Worker implements AutoCloseable {
         }
     }
 
-    /** Its queries are rerun elsewhere once their leases end. */
+    /** Its queries are rerun elsewhere. */
     @Override
     public void close() {
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread);
+        List<QueryCommand.Beat.Held> held = runs.keySet().stream().map(Run::held).toList();
         runs.forEach(Worker::stop);
+        if (!held.isEmpty()) {
+            Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(() -> handBack(held)), HANDING_BACK);
+        }
         tidier.close();
         workshop.engine().close();
+    }
+
+    private void handBack(List<QueryCommand.Beat.Held> held) {
+        try {
+            workshop.ledger().beat(QueryCommand.Beat.newBuilder().setMaxLostLeases(MAX_LOST_LEASES).addAllGivenUp(held));
+        } catch (RequestException unreachable) {
+            LOG.debug("the queries are rerun once their leases end: {}", unreachable.getMessage());
+        }
     }
 
     private void serve() {
@@ -125,6 +143,7 @@ final class Worker implements AutoCloseable {
         QueryCommand.Beat.Builder beat = QueryCommand.Beat.newBuilder()
                 .setWorker(node)
                 .setLeaseMs(lease.toMillis())
+.setMaxLostLeases(MAX_LOST_LEASES)
                 .setRoom(room());
         runs.keySet().forEach(run -> beat.addHeld(run.held()));
         QueryReply reply = workshop.ledger().beat(beat);

@@ -41,7 +41,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The real ledger and worker, around an engine that fails when it is told to. */
 class WorkerTest {
-    private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
+    private interface Script {
+ Outcome run(Attempt attempt) throws InterruptedException;
+ }
+
+ private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
     private static final Outcome ONE_ROW_CHANGED = new Outcome(false, 1, 0, 0);
 
     private final MemoryGroups groups =
@@ -106,6 +110,41 @@ class WorkerTest {
         assertThat(ended(id).getProblem().getFailure()).isEqualTo("TOO_LARGE");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, UNAVAILABLE", "true, UNKNOWN"})
+    void aQueryWhoseWorkersKeepDyingIsEnded(boolean committing, String reported) {
+        QueryId id = submit();
+        for (int attempt = 1; attempt <= 4; attempt++) {
+            ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1).setMaxLostLeases(4));
+            ledger.save(QueryCommand.Save.newBuilder().setId(id).setAttempt(attempt).setNumber(attempt).setCommitting(committing));
+            groups.advance(Duration.ofMillis(1));
+        }
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aQueryOutlivesAnyNumberOfWorkersThatAreStopped() {
+        QueryId id = submit();
+        for (int stopped = 1; stopped <= 6; stopped++) {
+            int attempt = stopped;
+            try (Queries node = new Queries(ledger, store, groups.clock(), Settings.DEFAULTS)) {
+                startWorker(node, _ -> {
+                    Thread.sleep(Duration.ofDays(1));
+                    return ONE_ROW_CHANGED;
+                });
+                await().until(() -> ledger.find(id).getQuery().getAttempt() == attempt);
+            }
+            await().until(() -> ledger.find(id).getQuery().getState() == Query.State.QUEUED);
+        }
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+    }
+
     @Test
     void pagesThatOutliveTheirQueryAreSweptAndAnOldOpenQuerysAreNot() {
         QueryId open = submit();
@@ -147,11 +186,16 @@ class WorkerTest {
         return await().until(() -> ledger.find(id).getQuery(), query -> !QueryStates.isOpen(query));
     }
 
-    private void startWorker(Function<Attempt, Outcome> script) {
+    private void startWorker(Script script) {
+        startWorker(queries, script);
+    }
+
+    
+
+    private void startWorker(Queries node, Script script) {
         Engine engine = new Engine() {
             @Override
-            public Outcome run(Tenant tenant, Statement statement, Attempt attempt) {
-                return script.apply(attempt);
+            public Outcome run(Tenant tenant, Statement statement, Attempt attempt) throws InterruptedException { return script.run(attempt);
             }
 
             @Override
@@ -171,6 +215,6 @@ class WorkerTest {
             @Override
             public void confirm(Query query) {}
         };
-        queries.startWorker("node", engine, anyone, () -> true, new SimpleMeterRegistry());
+        node.startWorker("node", engine, anyone, () -> true, new SimpleMeterRegistry());
     }
 }

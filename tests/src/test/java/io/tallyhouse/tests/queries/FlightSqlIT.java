@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.queries;
 
+import java.time.Duration;
+import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -35,8 +37,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The stock JDBC driver against one node, over TLS. */
 class FlightSqlIT {
-    @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(1)
+    private static final String ENDLESS_WRITE = "DELETE FROM t WHERE id <> (%s)".formatted(Sql.ENDLESS);
+
+ @RegisterExtension
+ static final TestCluster CLUSTER = new TestCluster(1)
             .with("sql.threads", 1)
             .with("flight.max-connections", 8)
             .withTls(TestAuthority.TRUSTED.issue("IP:127.0.0.1"));
@@ -110,6 +114,47 @@ class FlightSqlIT {
     }
 
     @Test
+    void aWriteIsCancelledWhenItsConnectionIsClosed() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        Connection connection = connect(sql.credentials());
+        Statement statement = connection.createStatement();
+        Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeUpdate(ENDLESS_WRITE)));
+        Query write = awaitWrite();
+
+        catchThrowable(connection::close);
+
+        Sql.awaitState(write, "cancelled");
+        client.join();
+    }
+
+    /** The driver sends nothing when an update is cancelled. */
+    @Test
+    void aWriteIsCancelledWithItsStatement() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement()) {
+            Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeUpdate(ENDLESS_WRITE)));
+            Query write = awaitWrite();
+
+            statement.cancel();
+            String state = write.status(Duration.ofSeconds(3)).state();
+            write.cancel();
+            client.join();
+
+            KnownBug.stillFails("\"running\"", () -> assertThat(state).isEqualTo("cancelled"));
+        }
+    }
+
+    /** The driver has the statement described first. */
+    private Query awaitWrite() {
+        List<QueryStatus> sent = await().atMost(TestCluster.PATIENCE)
+                .until(
+                        () -> sql.queries().list().filter(query -> ENDLESS_WRITE.equals(query.sql())).toList(),
+                        both -> both.size() == 2 && both.getFirst().state().equals("running"));
+        return sql.queries().byId(sent.getFirst().queryId());
+    }
+
+    @Test
     void aReaderCannotWriteOrStopOthersAndLosesItsQueriesWithItsSecret() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
         TenantCredentials reader = sql.tenant().access().create("reader", TenantRole.READ);
@@ -133,6 +178,8 @@ class FlightSqlIT {
 
             Sql.awaitState(sql.queries().byId(own.id()), "cancelled");
             assertThatThrownBy(() -> statement.executeQuery("SELECT 1")).hasStackTraceContaining("UNAUTHENTICATED");
+            // Closing is a call too, which is refused once the node has forgotten the sign-in.
+            catchThrowable(statement::close);
         }
         assertThatThrownBy(() ->
                         connect(new TenantCredentials("", sql.credentials().clientId(), "wrong")))

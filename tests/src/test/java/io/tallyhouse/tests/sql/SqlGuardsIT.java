@@ -1,5 +1,10 @@
 package io.tallyhouse.tests.sql;
 
+import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static io.tallyhouse.model.Failure.FORBIDDEN;
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
@@ -84,17 +89,18 @@ class SqlGuardsIT extends SqlTest {
     void endsAStatementAtEachLimitAndServesTheNext() {
         Map<String, Object> limits = Map.of("sql.memory-bytes", 64 << 20, "sql.disk-bytes", 16 << 20, "sql.threads", 2);
         try (TestEngine tight = new TestEngine(scratch, limits);
-                TestEngine hasty = new TestEngine(scratch, Map.of("sql.max-seconds", 1, "sql.threads", 1))) {
+                TestEngine unconfined = new TestEngine(scratch, Map.of("sql.memory-bytes", 64 << 20, "sql.threads", 2, "sql.confine", false));
+ TestEngine hasty = new TestEngine(scratch, Map.of("sql.max-seconds", 1, "sql.threads", 1))) {
             String noise = "SELECT md5(range::TEXT) AS noise FROM range(1000000000)";
             assertFails(
                     TOO_LARGE,
                     "sql.memory-bytes",
                     () -> tight.run(tenant, "SELECT len(list(range)) FROM range(1000000000)"));
-            // DuckDB does not count the memory of these lists, so only the watch from outside stops them.
+            // DuckDB does not count the memory of these lists, so without the kernel only the watch stops them.
             assertFails(
                     TOO_LARGE,
                     "needs more memory than",
-                    () -> tight.run(tenant, "SELECT sum(len(range(range, 200000))) FROM range(100000)"));
+                    () -> unconfined.run(tenant, "SELECT sum(len(range(range, 200000))) FROM range(100000)"));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, noise + " ORDER BY 1"));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, "CREATE TABLE t AS " + noise));
             assertFails(
@@ -119,6 +125,31 @@ class SqlGuardsIT extends SqlTest {
                     UNAVAILABLE,
                     "sql.reserved-bytes",
                     () -> cramped.run(tenant, "CREATE TABLE u AS SELECT md5(range::TEXT) FROM range(1000000000)"));
+        }
+    }
+
+    @Test
+    void aTenantThatWaitsOutItsLimitHoldsUpNoOthersDownloads() throws InterruptedException {
+        Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
+        engine.run(other, "CREATE TABLE t AS SELECT 1 AS n");
+        for (String table : List.of("a", "b", "c")) {
+            run("CREATE TABLE %s PARTITIONED BY (part) AS SELECT range %% 16 AS part, uuid() AS id FROM range(400000)".formatted(table));
+        }
+        CLUSTER.admin().changeLimits(tenant.name(), Map.of("bytes", 1000L));
+        try (TestEngine shared = new TestEngine(scratch, Map.of())) {
+            Thread limited = Thread.startVirtualThread(
+                    () -> catchThrowable(() -> shared.run(tenant, "SELECT max(id) FROM (FROM a UNION ALL FROM b UNION ALL FROM c)")));
+            try {
+                await().atMost(PATIENCE).until(() -> !shared.files("cache").isEmpty());
+
+                assertThat(CompletableFuture.supplyAsync(() -> shared.rows(other, "FROM t"), Thread::startVirtualThread))
+                        .succeedsWithin(Duration.ofMinutes(1))
+                        .isEqualTo(List.of("1"));
+                assertThat(limited.isAlive()).isTrue();
+            } finally {
+                limited.interrupt();
+                limited.join();
+            }
         }
     }
 

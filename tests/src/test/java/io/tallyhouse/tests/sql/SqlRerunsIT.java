@@ -229,6 +229,41 @@ class SqlRerunsIT extends SqlTest {
     }
 
     @Test
+    void aCreationThatYieldsCountsNoRows() {
+        TestEngine.Query query = engine.query(tenant, "CREATE TABLE IF NOT EXISTS t AS FROM range(5)");
+        query.beforeCommit = () -> run("CREATE TABLE t AS SELECT 7");
+
+        assertThat(query.finish().rows()).isZero();
+        assertRows("FROM t", "7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacementThatReadsItsTableUndoesNoChangeOfColumns(boolean atTheLastMoment) {
+        run("CREATE TABLE t AS SELECT 1 AS id, 'x' AS kept");
+        TestEngine.Query query = engine.query(tenant, "CREATE OR REPLACE TABLE t PARTITIONED BY (id) AS FROM t");
+        if (atTheLastMoment) {
+            query.beforeCommit = () -> run("ALTER TABLE t RENAME kept TO renamed");
+        } else {
+            query.afterSave = () -> run("ALTER TABLE t ADD renamed VARCHAR");
+        }
+
+        query.finish();
+        assertRows("SELECT id FROM t WHERE renamed IS DISTINCT FROM 'y'", "1");
+    }
+
+    @Test
+    void aReplacementBringsItsOwnPartitioningWhateverWasSetMeanwhile() {
+        run("CREATE TABLE t AS SELECT 1 AS id");
+        TestEngine.Query query = engine.query(tenant, "CREATE OR REPLACE TABLE t AS SELECT 2 AS other");
+        query.beforeCommit = () -> run("ALTER TABLE t SET PARTITIONED BY (id)");
+
+        query.finish();
+        assertThat(table("t").spec().fields()).isEmpty();
+        assertRows("SELECT other FROM t", "2");
+    }
+
+    @Test
     void aRerunLandsAfterTheTableWasPartitionedByANewColumn() {
         run("CREATE TABLE t AS SELECT 1 AS n");
         TestEngine.Query query = engine.query(tenant, "UPDATE t SET n = 2");

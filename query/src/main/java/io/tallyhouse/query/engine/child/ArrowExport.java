@@ -1,5 +1,8 @@
 package io.tallyhouse.query.engine.child;
 
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.VectorUnloader;
+import org.apache.arrow.vector.VectorLoader;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import com.google.protobuf.ByteString;
@@ -25,13 +28,19 @@ final class ArrowExport implements AutoCloseable {
     private static final BufferAllocator ALLOCATOR = new RootAllocator();
     private static final int PIECE_BYTES = 1 << 20;
 
-    private final Result result;
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+
+ private final Result result;
     private final MemorySegment options;
     private final CDataDictionaryProvider dictionaries = new CDataDictionaryProvider();
     private final ByteString.Output piece = ByteString.newOutput();
     private final VectorSchemaRoot root;
+ private final VectorSchemaRoot batch;
     private final ArrowStreamWriter writer;
     private long rows;
+
+ /** Of the rows in the root. */
+ private int written;
 
     ArrowExport(Result result) {
         this.result = result;
@@ -55,13 +64,18 @@ final class ArrowExport implements AutoCloseable {
         } finally {
             columns.forEach(column -> CApi.DESTROY_LOGICAL_TYPE.destroy(column.type()));
         }
-        this.writer = new ArrowStreamWriter(root, dictionaries, piece);
+        this.batch = VectorSchemaRoot.create(root.getSchema(), ALLOCATOR);
+ this.writer = new ArrowStreamWriter(batch, dictionaries, piece);
     }
 
     Reply next() throws IOException {
         boolean more = true;
         while (more && piece.size() < PIECE_BYTES) {
-            more = result.nextChunk(this::write);
+            if (written < root.getRowCount()) {
+                write(root.getRowCount() - written);
+            } else {
+                more = result.nextChunk(this::take);
+            }
         }
         if (!more) {
             writer.end();
@@ -78,21 +92,36 @@ final class ArrowExport implements AutoCloseable {
     @Override
     public void close() {
         writer.close();
-        root.close();
+        batch.close();
+ root.close();
         dictionaries.close();
         CApi.DESTROY_ARROW_OPTIONS.destroy(options);
         result.close();
     }
 
-    private void write(MemorySegment chunk) {
+    private void take(MemorySegment chunk) {
         try (ArrowArray array = ArrowArray.allocateNew(ALLOCATOR)) {
             check(CApi.DATA_CHUNK_TO_ARROW.pointer(options, chunk, MemorySegment.ofAddress(array.memoryAddress())));
             Data.importIntoVectorSchemaRoot(ALLOCATOR, array, root, dictionaries);
-            writer.writeBatch();
-            rows += root.getRowCount();
-        } catch (IOException impossible) {
-            throw new UncheckedIOException(impossible);
+            written = 0;
         }
+    }
+
+    /** Writes the next rows as one batch, or fewer of them if they are wide. */
+    private void write(int count) throws IOException {
+        long bytes;
+        try (VectorSchemaRoot slice = count == root.getRowCount() ? null : root.slice(written, count);
+                ArrowRecordBatch buffers = new VectorUnloader(slice == null ? root : slice).getRecordBatch()) {
+            bytes = buffers.computeBodyLength();
+            if (bytes <= MAX_BATCH_BYTES || count == 1) {
+                new VectorLoader(batch).load(buffers);
+                writer.writeBatch();
+                written += count;
+                rows += count;
+                return;
+            }
+        }
+        write(Math.clamp(count * (long) MAX_BATCH_BYTES / bytes, 1, count - 1));
     }
 
     /** The fields of {@code (1, 2)} have no names, and Arrow's Java readers would take them for one. */

@@ -84,7 +84,7 @@ final class Channel {
                 int length = CodedInputStream.readRawVarint32(first, in);
                 if (length < 0 || length > MAX_REPORT_BYTES) {
                     kill(Failure.TOO_LARGE.because(
-                            "2,048 rows of the result, or the statement's plan, take over 64 MiB"));
+                            "a row of the result, or the statement's plan, takes over 64 MiB"));
                     return;
                 }
                 deliver(Report.parseFrom(UnsafeByteOperations.unsafeWrap(in.readNBytes(length))));

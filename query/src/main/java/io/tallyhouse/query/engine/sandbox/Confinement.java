@@ -28,9 +28,6 @@ public final class Confinement {
             // DuckDB aborts if it can see its memory limit there but not read it.
             "/sys/fs/cgroup");
 
-    /** About a tenth of a contended core, so that commits on the same machine go first. */
-    private static final int NICENESS = 10;
-
     private static final int PR_SET_NO_NEW_PRIVS = 38;
     private static final int RLIMIT_CORE = 4;
     private static final long CAPABILITY_VERSION = 0x20080522;
@@ -40,7 +37,7 @@ public final class Confinement {
     /** Run it in the child's directory. */
     public static void main(String[] command) throws IOException {
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
-        Libc.call("lower the priority", "nice", NICENESS);
+        
         Libc.call("forbid core dumps", "setrlimit", RLIMIT_CORE, Libc.address(0, 0));
         Landlock paths = new Landlock();
         SYSTEM_PATHS.forEach(path -> paths.allowReading(Path.of(path)));

@@ -24,7 +24,7 @@ final class Libc {
     /** @param purpose names the call in its failure */
     static int call(String purpose, String function, long... arguments) {
         long[] all = Arrays.copyOf(arguments, ARGUMENTS);
-        MemorySegment errno = Arena.global().allocate(Linker.Option.captureStateLayout());
+        MemorySegment errno = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
         MemorySegment symbol = Linker.nativeLinker().defaultLookup().findOrThrow(function);
         int result;
         try {

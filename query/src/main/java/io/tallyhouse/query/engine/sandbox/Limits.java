@@ -13,4 +13,9 @@ public record Limits(long memoryBytes, int threads, long diskBytes, Disk disk, b
     long residentBytes() {
         return memoryBytes + memoryBytes / 2 + 2 * HEAP_BYTES;
     }
+
+    /** The kernel refuses more, however fast it is asked for. Allocators and stacks map more than they touch. */
+    long mappedBytes() {
+        return 2 * residentBytes() + 2 * HEAP_BYTES;
+    }
 }

@@ -38,6 +38,9 @@ public final class Sandbox {
     private static final Duration READY_WITHIN = Duration.ofMinutes(2);
     private static final long HARMLESS_DISK_BYTES = 16 << 20;
 
+    /** A statement that has used so much gives way to the node. A short one must not, or it starves on a busy machine. */
+    private static final Duration PROMPT_CPU = Duration.ofSeconds(5);
+
     private final Process process;
     private final Path home;
     private final Limits limits;
@@ -47,6 +50,8 @@ public final class Sandbox {
     private CompletableFuture<Reply> ready;
     private volatile Consumer<Report> scans = _ -> {};
     private volatile Instant forgetBy = Instant.MAX;
+ private volatile Duration cpuAtBegin = Duration.ZERO;
+ private volatile boolean isLowered;
 
     Sandbox(Process process, Path home, Limits limits) {
         this.process = process;
@@ -124,8 +129,12 @@ public final class Sandbox {
         forgetBy = Comparators.min(forgetBy, time);
     }
 
-    /** Ends the process if it has taken more than it may. */
+    /** Slows or ends the process if it has taken more than it may. */
     public void enforceLimits() {
+        if (Usage.cpu(process).minus(cpuAtBegin).compareTo(PROMPT_CPU) > 0) {
+            isLowered = true;
+            Restraints.lowerPriority(process);
+        }
         long diskBytes = Usage.diskBytes(resolve(SCRATCH));
         if (Usage.residentBytes(process) > limits.residentBytes()) {
             kill(Failure.TOO_LARGE.because("the statement needs more memory than sql.memory-bytes allows"));
@@ -142,7 +151,7 @@ public final class Sandbox {
     }
 
     boolean isUsableAt(Instant now) {
-        return channel.isOpen() && now.isBefore(forgetBy);
+        return channel.isOpen() && !isLowered && now.isBefore(forgetBy);
     }
 
     /** Whether it has kept memory that a large statement took. */
@@ -150,12 +159,18 @@ public final class Sandbox {
         return Usage.residentBytes(process) > 2 * Limits.HEAP_BYTES;
     }
 
-    /** Fails unless the guards are up and the last statement has been undone. */
-    void awaitReady() {
+    /** Starts a statement. It fails unless the guards are up and the last one has been undone. */
+    void begin() {
         Reply tooSlow =
                 Reply.newBuilder().setError("its process does not answer").build();
         await(ready.completeOnTimeout(tooSlow, READY_WITHIN.toSeconds(), TimeUnit.SECONDS));
         await(lockedDown);
+        if (cpuAtBegin.isZero() && limits.confined()) {
+            Restraints.capMemory(process, limits.mappedBytes());
+        }
+        cpuAtBegin = Usage.cpu(process);
+        // Only now, since DuckDB's now() is the start of the transaction.
+        post("BEGIN");
     }
 
     void reset() {

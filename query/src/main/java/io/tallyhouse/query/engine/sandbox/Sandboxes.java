@@ -42,9 +42,7 @@ public final class Sandboxes implements AutoCloseable {
     public Sandbox borrow(String tenantId) {
         Sandbox sandbox = take(tenantId);
         try {
-            sandbox.awaitReady();
-            // Only now, since DuckDB's now() is the start of the transaction.
-            sandbox.post("BEGIN");
+            sandbox.begin();
             return sandbox;
         } catch (RequestException unfit) {
             discard(sandbox);

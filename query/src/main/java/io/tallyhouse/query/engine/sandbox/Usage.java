@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import java.time.Duration;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
@@ -35,6 +36,10 @@ public final class Usage {
         } catch (IOException ended) {
             return 0;
         }
+    }
+
+    static Duration cpu(Process process) {
+        return process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
     static long diskBytes(Path path) {

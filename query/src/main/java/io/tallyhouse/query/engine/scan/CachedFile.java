@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import java.lang.ref.SoftReference;
 import io.tallyhouse.data.columns.StoredColumn;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,7 +17,8 @@ final class CachedFile {
     final Lock filling = new ReentrantLock();
 
     volatile boolean isFilled;
-    volatile @Nullable StoredColumn layout;
+    /** Files can each have another, and a footer is soon read again. */
+ volatile SoftReference<@Nullable StoredColumn> layout = new SoftReference<>(null);
 
     // The cache's lock guards these.
     int holders;

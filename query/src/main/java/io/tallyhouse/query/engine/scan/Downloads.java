@@ -14,10 +14,13 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 
-/** Copies files from the store into the cache, in ranges, of which the whole worker has only so many in memory. */
+/**
+ * Copies one statement's files from the store into the cache, in ranges, of which it has only so many in memory. A
+ * range may wait out its tenant's limit, so statements share no permits.
+ */
 final class Downloads {
     private static final int RANGE_BYTES = 4 << 20;
-    private static final int RANGES_AT_ONCE = 16;
+    private static final int RANGES_AT_ONCE = 8;
     private static final int RANGES_OF_A_FILE = 4;
 
     /** DuckDB remembers a file's footer only if the file has not changed lately. */

@@ -30,7 +30,7 @@ public final class FileCache {
     private final Disk disk;
     private final Duration life;
     private final InstantSource clock;
-    private final Downloads downloads = new Downloads();
+    
     private final Map<UUID, CachedFile> files = new HashMap<>();
     private final SequencedSet<CachedFile> idleInOrderOfEviction = new LinkedHashSet<>();
     private long heldBytes;
@@ -62,9 +62,7 @@ public final class FileCache {
         return capacityBytes;
     }
 
-    Downloads downloads() {
-        return downloads;
-    }
+    
 
     /** No longer than the pin itself could have kept the file. */
     Instant forgetBy(PinnedTable table) {

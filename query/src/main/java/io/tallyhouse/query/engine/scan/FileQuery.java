@@ -22,57 +22,76 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a query over files of several layouts: one reading of each layout's files, all giving the same columns. */
 final class FileQuery {
-    private final List<BiFunction<Projection, List<TableFile>, String>> columns = new ArrayList<>();
+    private static final String OF_THIS_FILE = "[CAST(file_index AS BIGINT) + 1]";
+
+ private final List<BiFunction<Projection, List<TableFile>, String>> columns = new ArrayList<>();
 
     private final IntFunction<@Nullable Type> types;
+ private final Allowance allowance;
 
     /** @param types by field id, null for a column that is not read */
-    FileQuery(IntFunction<@Nullable Type> types) {
+    FileQuery(IntFunction<@Nullable Type> types, Allowance allowance) {
+        this.allowance = allowance;
         this.types = types;
     }
 
     FileQuery column(String name, Function<Projection, String> expression) {
-        columns.add((projection, _) -> expression.apply(projection) + " AS " + name);
+        columns.add((projection, _) -> allowance.text(expression.apply(projection) + " AS " + name));
         return this;
     }
 
     /** A column that is the same for all rows of a file. */
     FileQuery perFile(String name, String type, Function<TableFile, Object> value) {
-        columns.add((_, files) -> "CAST([%s] AS %s[])[CAST(file_index AS BIGINT) + 1] AS %s"
-                .formatted(Sql.list(files, file -> Sql.string(value.apply(file).toString())), type, name));
+        columns.add((_, files) -> "CAST([%s] AS %s[])%s AS %s".formatted(Sql.list(files, file -> Sql.string(value.apply(file).toString())), type, OF_THIS_FILE, name));
         return this;
     }
 
     String over(List<TableFile> files, Function<TableFile, StoredColumn> layouts) {
-        Map<Projection, List<TableFile>> groups = files.stream()
-                .collect(Collectors.groupingBy(
-                        file -> projection(file, layouts.apply(file)), LinkedHashMap::new, Collectors.toList()));
-        // By default DuckDB trusts bounds that leave NaN out, and finds columns in the path.
-        return groups.entrySet().stream()
-                .map(group ->
-                        "SELECT %s FROM read_parquet([%s], can_have_nan = true, hive_partitioning = false) AS file(%s)"
-                                .formatted(
-                                        Sql.list(columns, column -> column.apply(group.getKey(), group.getValue())),
-                                        Sql.list(group.getValue(), file -> Sql.string(file.input())),
-                                        group.getKey().columnNames()))
+        return files.stream()
+                .collect(Collectors.groupingBy(layouts, LinkedHashMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(group -> select(projection(group.getKey(), group.getValue()), group.getValue()))
                 .collect(Collectors.joining(" UNION ALL "));
     }
 
+    /** By default DuckDB trusts bounds that leave NaN out, and finds columns in the path. */
+    private String select(Projection projection, List<TableFile> files) {
+        return "SELECT %s FROM read_parquet([%s], can_have_nan = true, hive_partitioning = false) AS file(%s)"
+                .formatted(
+                        columns.isEmpty() ? "NULL" : Sql.list(columns, column -> column.apply(projection, files)),
+                        Sql.list(files, file -> Sql.string(file.input())),
+                        allowance.text(projection.columnNames()));
+    }
+
     /** A file need not store the columns that its partition gives. */
-    private Projection projection(TableFile file, StoredColumn layout) {
+    private Projection projection(StoredColumn layout, List<TableFile> files) {
         Projection projection = new Projection(layout, new HashMap<>());
-        List<PartitionField> fields = file.listed().spec().fields();
-        for (int position = 0; position < fields.size(); position++) {
-            PartitionField field = fields.get(position);
-            Type type = types.apply(field.sourceId());
-            if (type != null && field.transform().isIdentity() && !projection.has(field.sourceId())) {
-                Object value = Partitions.value(file.listed().entry().getPartition(), position, type);
-                if (value != null) {
-                    projection.constants().put(field.sourceId(), literal(type, value));
-                }
+        List<Integer> sources = files.stream()
+                .flatMap(file -> file.listed().spec().fields().stream())
+                .filter(field -> field.transform().isIdentity())
+                .map(PartitionField::sourceId)
+                .distinct()
+                .toList();
+        for (int id : sources) {
+            Type type = types.apply(id);
+            if (type != null && !projection.has(id)) {
+                String values = Sql.list(files, file -> partitionValue(file, id, type));
+                projection.constants().put(id, "[" + values + "]" + OF_THIS_FILE);
             }
         }
         return projection;
+    }
+
+    private static String partitionValue(TableFile file, int sourceId, Type type) {
+        List<PartitionField> fields = file.listed().spec().fields();
+        for (int position = 0; position < fields.size(); position++) {
+            if (fields.get(position).sourceId() == sourceId && fields.get(position).transform().isIdentity()) {
+                Object value = Partitions.value(file.listed().entry().getPartition(), position, type);
+                return value == null ? "NULL" : literal(type, value);
+            }
+        }
+        return "NULL";
     }
 
     private static String literal(Type type, Object value) {

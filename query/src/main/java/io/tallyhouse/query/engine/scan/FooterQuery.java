@@ -1,5 +1,9 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.model.Failure;
+import com.google.common.collect.Lists;
+import java.util.function.BiConsumer;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -14,25 +18,37 @@ import java.util.Map;
 final class FooterQuery {
     private static final Interner<StoredColumn> LAYOUTS = Interners.newWeakInterner();
 
+    /** As a tree it takes ten times this, so a longer reply is asked for in parts. */
+    private static final int MAX_REPLY_CHARS = 4 << 20;
+
+    private static final int PARTS = 4;
+
     private FooterQuery() {}
 
-    /** Returns each input's root. */
-    static Map<String, StoredColumn> run(List<TableFile> files, Sandbox sandbox) {
-        JsonNode layouts = Sql.json(sandbox.runAside("""
-                SELECT to_json(list({nodes: nodes, files: files})) FROM (
+    /** Hands on each file with its root. */
+    static void run(List<TableFile> files, Sandbox sandbox, BiConsumer<TableFile, StoredColumn> found) {
+        String reply = sandbox.runAside("""
+                SELECT CASE WHEN len(#1) <= %d THEN #1 END FROM (SELECT to_json(list({nodes: nodes, files: files})) FROM (
                     SELECT nodes, list(file_name) AS files FROM (
                         SELECT file_name, list({
                             name: name, id: field_id, type: duckdb_type, kind: converted_type,
                             repeated: repetition_type = 'REPEATED', children: num_children} ORDER BY column_id) AS nodes
                         FROM parquet_schema([%s]) GROUP BY file_name)
-                    GROUP BY nodes)""".formatted(Sql.list(files, file -> Sql.string(file.input())))));
+                    GROUP BY nodes))""".formatted(MAX_REPLY_CHARS, Sql.list(files, file -> Sql.string(file.input()))));
+        if (reply.isEmpty() && files.size() == 1) {
+            throw Failure.TOO_LARGE.because("the list of columns takes over 4 MiB in " + files.getFirst().location());
+        }
+        if (reply.isEmpty()) {
+            Lists.partition(files, Math.ceilDiv(files.size(), PARTS)).forEach(part -> run(part, sandbox, found));
+            return;
+        }
         Map<String, StoredColumn> byInput = new HashMap<>();
-        for (JsonNode layout : layouts) {
+        for (JsonNode layout : Sql.json(reply)) {
             StoredColumn root = LAYOUTS.intern(StoredColumn.of(
                     layout.path("nodes").valueStream().map(FooterQuery::node).toList()));
             layout.path("files").forEach(input -> byInput.put(input.asText(), root));
         }
-        return byInput;
+        files.forEach(file -> found.accept(file, Objects.requireNonNull(byInput.get(file.input()))));
     }
 
     private static StoredColumn.Node node(JsonNode node) {

@@ -1,5 +1,13 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.google.common.graph.Traverser;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import java.util.function.IntPredicate;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.lang.ref.SoftReference;
+import java.util.IdentityHashMap;
 import com.google.common.collect.Lists;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
@@ -43,34 +51,66 @@ final class Inputs implements AutoCloseable {
             this.inPassing = inPassing;
         }
 
-        /** Brings the files in, and returns their layouts. */
-        Map<UUID, StoredColumn> fetch() {
+        /**
+         * Brings the files in, and hands on the query that reads them.
+         *
+         * @param wanted as for {@link ReadQuery#of}
+         * @return false if the files are too unlike each other to be read at once, and then they are let go
+         */
+        boolean read(Scan scan, IntPredicate wanted, List<ScanTask> tasks, Consumer<String> reader) {
+            fetch();
+            // One at a time, so that a statement takes one allowance however many threads it has.
+            synchronized (writing) {
+                try {
+                    Allowance allowance = new Allowance();
+                    reader.accept(ReadQuery.of(scan, wanted, tasks, layouts(allowance), allowance));
+                    return true;
+                } catch (Allowance.Exceeded _) {
+                    withdraw(this);
+                    return false;
+                }
+            }
+        }
+
+        private void fetch() {
             List<Integer> absent = IntStream.range(0, files.size())
                     .filter(index -> !cached.get(index).isFilled)
                     .boxed()
                     .toList();
             Parallel.map(absent, FILES_AT_ONCE, index -> {
-                cache.downloads().fill(cached.get(index), files.get(index), table.storage());
+                downloads.fill(cached.get(index), files.get(index), table.storage());
                 return index;
             });
-            Map<UUID, StoredColumn> layouts = new HashMap<>();
-            List<Integer> unread = new ArrayList<>();
             for (int index = 0; index < files.size(); index++) {
                 link(this, files.get(index), cached.get(index));
-                if (cached.get(index).layout == null) {
-                    unread.add(index);
-                }
             }
-            Lists.partition(unread, FOOTERS_AT_ONCE).forEach(this::readFooters);
-            cached.forEach(file -> layouts.put(file.id, Objects.requireNonNull(file.layout)));
-            return layouts;
         }
 
-        private void readFooters(List<Integer> indexes) {
-            Map<String, StoredColumn> read =
-                    FooterQuery.run(indexes.stream().map(files::get).toList(), sandbox);
-            indexes.forEach(index ->
-                    cached.get(index).layout = read.get(files.get(index).input()));
+        private Map<UUID, StoredColumn> layouts(Allowance allowance) {
+            Map<UUID, StoredColumn> layouts = new HashMap<>();
+            Set<StoredColumn> counted = Sets.newIdentityHashSet();
+            BiConsumer<TableFile, StoredColumn> keep = (file, layout) -> {
+                if (counted.add(layout)) {
+                    Traverser.forTree(StoredColumn::children)
+                            .breadthFirst(layout)
+                            .forEach(column -> allowance.storedColumn(column.name()));
+                }
+                layouts.put(file.id(), layout);
+            };
+            Map<TableFile, CachedFile> unread = new IdentityHashMap<>();
+            for (int index = 0; index < files.size(); index++) {
+                StoredColumn known = cached.get(index).layout.get();
+                if (known == null) {
+                    unread.put(files.get(index), cached.get(index));
+                } else {
+                    keep.accept(files.get(index), known);
+                }
+            }
+            for (List<TableFile> some : Iterables.partition(unread.keySet(), FOOTERS_AT_ONCE)) {
+                FooterQuery.run(some, sandbox, keep.andThen((file, layout) ->
+                        Objects.requireNonNull(unread.get(file)).layout = new SoftReference<>(layout)));
+            }
+            return layouts;
         }
 
         private long sizeBytes() {
@@ -80,7 +120,9 @@ final class Inputs implements AutoCloseable {
 
     private final FileCache cache;
     private final Sandbox sandbox;
-    private final Set<Hold> holds = new HashSet<>();
+    private final Downloads downloads = new Downloads();
+ private final Object writing = new Object();
+ private final Set<Hold> holds = new HashSet<>();
     private final Map<String, Link> links = new HashMap<>();
     private long passingBytes;
     private long filesRead;
@@ -145,6 +187,12 @@ final class Inputs implements AutoCloseable {
     @Override
     public synchronized void close() {
         List.copyOf(holds).forEach(this::release);
+    }
+
+    private synchronized void withdraw(Hold hold) {
+        filesRead -= hold.files.size();
+        bytesRead -= hold.sizeBytes();
+        release(hold);
     }
 
     private Hold add(Hold hold) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
@@ -50,15 +51,17 @@ public final class PinnedTable {
     private final Tenant tenant;
     private final TableIdentifier name;
     private final JsonNode reply;
-    private final Schema schema;
+    private final int definitionChars;
+ private final Schema schema;
     private final Supplier<TableColumns> columns = Suppliers.memoize(this::parseColumns);
     private final Storage storage;
 
     private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply) {
         this.tenant = tenant;
         this.name = name;
-        this.reply = reply;
+        this.definitionChars = reply.toString().length();
         this.schema = SchemaParser.fromJson(reply.required("schema"));
+        this.reply = ((ObjectNode) reply).without("schema");
         this.storage = new Storage(
                 tenant.rest().nodes(),
                 new Renewing<>(
@@ -111,7 +114,12 @@ public final class PinnedTable {
         return Duration.ofSeconds(reply.required("max-lease-seconds").asLong());
     }
 
-    public Schema schema() {
+    /** Its schema and the rest as JSON. It takes about eight times that of the heap. */
+ public int definitionChars() {
+ return definitionChars;
+ }
+
+ public Schema schema() {
         return schema;
     }
 

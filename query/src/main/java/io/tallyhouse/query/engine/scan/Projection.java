@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The expressions that read files of one layout in a table's schema. Fields are matched by id at every depth, which
  * DuckDB does only at the top: it reads a renamed nested field as NULL.
  *
- * @param constants by field id, what the files' partition says of columns that they lack
+ * @param constants by field id, what each file's partition says of columns that it lacks
  */
 record Projection(StoredColumn root, Map<Integer, String> constants) {
     private static final String INTEGERS = "U?(TINYINT|SMALLINT|INTEGER|BIGINT)";

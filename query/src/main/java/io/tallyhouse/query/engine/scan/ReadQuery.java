@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import java.util.function.IntPredicate;
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import com.google.common.graph.Traverser;
@@ -43,14 +44,18 @@ public final class ReadQuery {
 
     private final PinnedTable table;
     private final boolean withPlaces;
+ private final IntPredicate wanted;
+ private final Allowance allowance;
     private final Map<UUID, StoredColumn> layouts;
     private final Map<StoredColumn, StoredColumn> withIds = new HashMap<>();
     private final Map<PartitionId, Integer> partitionNumbers = new HashMap<>();
     private final Map<String, Integer> pathNumbers = new HashMap<>();
 
-    private ReadQuery(PinnedTable table, boolean withPlaces, Map<UUID, StoredColumn> layouts) {
-        this.table = table;
-        this.withPlaces = withPlaces;
+    private ReadQuery(Scan scan, IntPredicate wanted, Map<UUID, StoredColumn> layouts, Allowance allowance) {
+        this.table = scan.table();
+        this.withPlaces = scan.withPlaces();
+        this.wanted = wanted;
+        this.allowance = allowance;
         this.layouts = layouts;
     }
 
@@ -74,8 +79,9 @@ public final class ReadQuery {
                         withPlaces ? ", NULL::UUID AS %s, NULL::BIGINT AS %s".formatted(FILE, ROW) : "");
     }
 
-    static String of(PinnedTable table, boolean withPlaces, List<ScanTask> tasks, Map<UUID, StoredColumn> layouts) {
-        ReadQuery query = new ReadQuery(table, withPlaces, layouts);
+    /** @param wanted by position, the columns to read; the others are NULL */
+    static String of(Scan scan, IntPredicate wanted, List<ScanTask> tasks, Map<UUID, StoredColumn> layouts, Allowance allowance) {
+        ReadQuery query = new ReadQuery(scan, wanted, layouts, allowance);
         String parts =
                 tasks.stream()
                         .collect(
@@ -85,7 +91,7 @@ public final class ReadQuery {
                         .filter(part -> !part.isEmpty())
                         .map(query::select)
                         .collect(Collectors.joining(" UNION ALL "));
-        return tasks.isEmpty() ? shape(table.schema(), withPlaces) : parts;
+        return tasks.isEmpty() ? shape(scan.table().schema(), scan.withPlaces()) : parts;
     }
 
     private String select(List<ScanTask> tasks) {
@@ -106,12 +112,17 @@ public final class ReadQuery {
         List<Types.NestedField> columns = table.schema().columns();
         Map<Integer, Type> keyTypes = keyTypes(equalities);
         FileQuery rows =
-                new FileQuery(id -> keyTypes.getOrDefault(id, table.schema().findType(id)));
-        if (!equalities.isEmpty()) {
+                new FileQuery(id -> keyTypes.getOrDefault(id, table.schema().findType(id)), allowance); if (!equalities.isEmpty()) {
             ordered(rows);
         }
-        columns.forEach(column ->
-                rows.column("column" + column.fieldId(), from -> from.field(column.fieldId(), column.type())));
+        List<String> selected = new ArrayList<>();
+        for (Types.NestedField column : columns) {
+            boolean isWanted = wanted.test(selected.size());
+            if (isWanted) {
+                rows.column("column" + column.fieldId(), from -> from.field(column.fieldId(), column.type()));
+            }
+            selected.add(isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : "NULL");
+        }
         Map<Integer, Integer> structIds = structIds(equalities);
         keyTypes.forEach((id, type) ->
                 rows.column("key" + id, from -> comparable(from.key(id, structIds.get(id), type), type)));
@@ -120,9 +131,7 @@ public final class ReadQuery {
         }
         StringBuilder sql = new StringBuilder("SELECT %s%s FROM (%s) AS data"
                 .formatted(
-                        Sql.list(
-                                columns,
-                                column -> "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name()))),
+                        String.join(", ", selected),
                         withPlaces ? ", data.file_id AS %s, data.place AS %s".formatted(FILE, ROW) : "",
                         rows.over(data, this::layout)));
         if (!positions.isEmpty()) {
@@ -133,7 +142,7 @@ public final class ReadQuery {
     }
 
     private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
-        FileQuery positions = ordered(new FileQuery(_ -> null))
+        FileQuery positions = ordered(new FileQuery(_ -> null, allowance))
                 .perFile(
                         "stated",
                         "INTEGER",
@@ -161,7 +170,7 @@ public final class ReadQuery {
     }
 
     private String withoutEqual(Equality kind, List<TableFile> deletes, Map<Integer, Type> keyTypes, String alias) {
-        FileQuery keys = ordered(new FileQuery(_ -> null));
+        FileQuery keys = ordered(new FileQuery(_ -> null, allowance));
         StringBuilder matches = new StringBuilder("%s.ordinal > data.ordinal".formatted(alias));
         for (int id : kind.ids()) {
             Type type = Objects.requireNonNull(keyTypes.get(id));

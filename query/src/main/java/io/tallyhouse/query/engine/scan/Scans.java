@@ -171,16 +171,14 @@ public final class Scans implements AutoCloseable {
                 .toList()) {
             tryHold(listed).ifPresentOrElse(hold -> held.add(Map.entry(listed, hold)), () -> stream(listed));
         }
-        List<String> views = Parallel.map(held, LISTINGS_AT_ONCE, each -> {
-            Scan scan = each.getKey().scan();
-            String rows = ReadQuery.of(
-                    scan.table(),
-                    scan.withPlaces(),
-                    each.getKey().tasks(),
-                    each.getValue().fetch());
-            return "CREATE OR REPLACE VIEW %s AS %s".formatted(scan.view(), rows);
+        Parallel.map(held, LISTINGS_AT_ONCE, each -> {
+            Listed listed = each.getKey();
+            String create = "CREATE OR REPLACE VIEW %s AS ".formatted(listed.scan().view());
+            if (!each.getValue().read(listed.scan(), _ -> true, listed.tasks(), rows -> sandbox.post(create + rows))) {
+                stream(listed);
+            }
+            return listed;
         });
-        views.forEach(sandbox::post);
     }
 
     private Optional<Inputs.Hold> tryHold(Listed listed) {

@@ -1,5 +1,8 @@
 package io.tallyhouse.query.engine.scan;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.Pass;
@@ -98,15 +101,16 @@ final class Streams implements AutoCloseable {
 
     private void serve(long id, Cursor cursor) {
         try {
-            List<ScanTask> tasks = cursor.nextBatch();
-            if (tasks.isEmpty()) {
-                sandbox.answer(id, "");
-                return;
+            for (List<ScanTask> tasks = cursor.nextBatch(); !tasks.isEmpty(); tasks = cursor.nextBatch()) {
+                Inputs.Hold hold = inputs.holdInPassing(cursor.scan.table(), ScanTask.files(tasks));
+                batches.put(id, hold);
+                if (hold.read(cursor.scan, cursor.columns::contains, tasks, rows -> sandbox.answer(id, rows))) {
+                    servedFiles.addAndGet(tasks.size());
+                    return;
+                }
+                cursor.takeBack(tasks);
             }
-            Inputs.Hold hold = inputs.holdInPassing(cursor.scan.table(), ScanTask.files(tasks));
-            batches.put(id, hold);
-            servedFiles.addAndGet(tasks.size());
-            sandbox.answer(id, ReadQuery.of(cursor.scan.table(), cursor.scan.withPlaces(), tasks, hold.fetch()));
+            sandbox.answer(id, "");
         } catch (RequestException failed) {
             // Through DuckDB, the kind of failure would be lost.
             sandbox.kill(failed);
@@ -119,10 +123,24 @@ final class Streams implements AutoCloseable {
 
     private final class Cursor {
         private final Scan scan;
+        private final Set<Integer> columns;
+        private final Deque<ScanTask> takenBack = new ArrayDeque<>();
+        private int maxFiles = MAX_BATCH_FILES;
         private @Nullable Iterator<ScanTask> tasks;
 
         Cursor(Pass pass) {
             this.scan = scans.apply(pass.getStream());
+            this.columns = Set.copyOf(pass.getColumnsList());
+        }
+
+        /** The batch was too large, so this and all later ones get smaller. */
+        synchronized void takeBack(List<ScanTask> batch) {
+            if (batch.size() == 1) {
+                throw Failure.TOO_LARGE.because("%s and its delete files have too many columns to be read together"
+                        .formatted(batch.getFirst().data().location()));
+            }
+            maxFiles = Math.min(maxFiles, batch.size() / 2);
+            takenBack.addAll(batch);
         }
 
         synchronized List<ScanTask> nextBatch() {
@@ -130,8 +148,8 @@ final class Streams implements AutoCloseable {
                 tasks = scan.tasks().iterator();
             }
             List<ScanTask> batch = new ArrayList<>();
-            for (long bytes = 0; bytes < batchBytes() && batch.size() < MAX_BATCH_FILES && tasks.hasNext(); ) {
-                batch.add(tasks.next());
+            for (long bytes = 0; bytes < batchBytes() && batch.size() < maxFiles && (!takenBack.isEmpty() || tasks.hasNext()); ) {
+ batch.add(takenBack.isEmpty() ? tasks.next() : takenBack.remove());
                 bytes += batch.getLast().data().sizeBytes();
             }
             return batch;

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.statement;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -28,12 +29,15 @@ public final class Sources implements AutoCloseable {
     private static final Set<Failure> ABSENT =
             Set.of(Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW, Failure.NO_SUCH_NAMESPACE);
 
-    private final Tenant tenant;
+    private static final long MAX_DEFINITION_CHARS = 8 << 20;
+
+ private final Tenant tenant;
     private final Consumer<Map<String, Source>> store;
     private final Map<String, Found> found = new ConcurrentHashMap<>();
     private final Queue<PinnedTable> pins = new ConcurrentLinkedQueue<>();
     private final Set<String> extended = ConcurrentHashMap.newKeySet();
-    private volatile Map<String, Source> saved;
+    private final AtomicLong definitionChars = new AtomicLong();
+ private volatile Map<String, Source> saved;
 
     /** Those that may be in the checkpoint, even if the saving seemed to fail. */
     private volatile List<String> offeredPinIds;
@@ -135,6 +139,10 @@ public final class Sources implements AutoCloseable {
 
     private Found pinned(PinnedTable table) {
         pins.add(table);
+        if (definitionChars.addAndGet(table.definitionChars()) > MAX_DEFINITION_CHARS) {
+            throw Failure.TOO_LARGE.because(
+                    "the definitions of the statement's tables and snapshots take over 8 MiB, or about 120,000 columns");
+        }
         return new Found(
                 table.name(), Source.newBuilder().setPinId(table.pinId()).build(), table);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.write;
 
+import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.storage.Storage;
@@ -93,15 +94,15 @@ public final class Redefinition {
         return Destination.of(draft.current());
     }
 
-    /** The head that it would replace. */
-    long baseSnapshotId() {
-        return draft.base().lastSequenceNumber();
+    /** Whether what it would replace has this snapshot's rows and columns. */
+    boolean replaces(PinnedTable read) {
+        return draft.base().lastSequenceNumber() == read.snapshotId() && draft.base().schema().sameSchema(read.schema());
     }
 
     /**
      * Call it once.
      *
-     * @param onlyOverBase whether a commit that lands first makes this one fail; otherwise this one discards its rows
+     * @param onlyOverBase whether any commit that lands first makes this one fail, and not only one that changes rows
      */
     public Change.Builder commit(List<DataFile> files, boolean onlyOverBase) {
         AppendFiles append = draft.table().newFastAppend();
@@ -116,6 +117,11 @@ public final class Redefinition {
                 creates
                         ? UpdateRequirements.forCreateTable(updates)
                         : UpdateRequirements.forReplaceTable(draft.base(), updates));
+        if (!creates) {
+            // Iceberg leaves out of the updates whatever is as wanted already, so that must stay as it is.
+            requirements.add(new UpdateRequirement.AssertCurrentSchemaID(draft.base().currentSchemaId()));
+            requirements.add(new UpdateRequirement.AssertDefaultSpecID(draft.base().defaultSpecId()));
+        }
         if (onlyOverBase) {
             Snapshot head = draft.base().currentSnapshot();
             requirements.add(new UpdateRequirement.AssertRefSnapshotID(

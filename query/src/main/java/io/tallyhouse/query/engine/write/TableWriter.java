@@ -71,7 +71,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     /**
      * Replaces the table as it is at the commit. If the query read it, that must be as it was read, or else rows
-     * would be lost unseen.
+ * or columns would be lost unseen.
      */
     public Supplier<Change> redefine(PinnedTable table, NewTable wanted, Optional<String> query, boolean readsItself) {
         Destination written = Redefinition.replace(tenant, table.name(), wanted).destination();
@@ -83,7 +83,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                     || !wantedNow.tableUuid().equals(written.tableUuid())
                     || !wantedNow.schema().sameSchema(written.schema())
                     || !wantedNow.spec().equals(written.spec())
-                    || (readsItself && now.baseSnapshotId() != table.snapshotId())) {
+                    || (readsItself && !now.replaces(table))) {
                 throw Failure.CONFLICT.because(table.name() + " changed while its replacement was being made");
             }
             return now.commit(files, readsItself).build();

@@ -1,5 +1,8 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import static org.awaitility.Awaitility.await;
+import com.google.common.base.Splitter;
+import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,6 +65,56 @@ class LockdownTest {
             assertThat(first.run("SELECT count(*) FROM information_schema.tables"))
                     .isEqualTo("0");
         }
+    }
+
+    @Test
+    void theKernelRefusesABurstOfMemoryThatNobodyIsWatching() {
+        try (Sandboxes sandboxes = sandboxes(true)) {
+            assertThatThrownBy(() -> sandboxes.borrow("tenant").run("SELECT sum(len(range(range, 150000)))::TEXT FROM range(2048)"))
+                    .hasMessageContaining("sql.memory-bytes");
+        }
+    }
+
+    @Test
+    void theKernelRefusesABurstOfWritesThatNobodyIsWatching() {
+        try (Sandboxes sandboxes = sandboxes(true)) {
+            Sandbox sandbox = sandboxes.borrow("tenant");
+
+            KnownBug.stillFails(
+                    "Expecting code to raise a throwable",
+                    () -> assertThatThrownBy(() -> sandbox.run("COPY (FROM range(500000)) TO 'scratch/rows.csv'")));
+        }
+    }
+
+    @Test
+    void onlyALongStatementRunsAtALowPriority() throws IOException {
+        try (Sandboxes sandboxes = sandboxes(true)) {
+            Sandbox sandbox = sandboxes.borrow("tenant");
+            ProcessHandle child = childIn(sandbox.resolve(""));
+            sandbox.enforceLimits();
+            assertThat(niceness(child)).isEqualTo(niceness(ProcessHandle.current()));
+
+            sandbox.post("SELECT max(hash(range)) FROM range(1000000000000)");
+            await().atMost(Duration.ofMinutes(5)).until(() -> {
+                sandbox.enforceLimits();
+                return niceness(child) >= 10;
+            });
+        }
+    }
+
+    private static ProcessHandle childIn(Path home) throws IOException {
+        for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+            Path itsHome = Path.of("/proc/" + child.pid() + "/cwd");
+            if (Files.exists(itsHome) && Files.isSameFile(itsHome, home)) {
+                return child;
+            }
+        }
+        throw new AssertionError("no process runs in " + home);
+    }
+
+    private static int niceness(ProcessHandle process) throws IOException {
+        String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
+        return Integer.parseInt(Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')'))).get(17));
     }
 
     private Sandboxes sandboxes(boolean confined) {

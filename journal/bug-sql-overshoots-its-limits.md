@@ -1,0 +1,18 @@
+# A SQL process could overshoot its limits between two checks
+
+**Found by** the developers (models), when they built the sandbox.
+
+**How it showed.** It was reasoned: the worker looks ten times a second, and a process can take gigabytes in that time.
+
+**Cause.** An address-space limit had been ruled out because it counts the JVM's reservations. `RLIMIT_DATA` does not.
+
+**Fix.** The kernel now refuses writable memory beyond twice the watched limit and 512 MiB. It cannot be the watched limit
+itself, since it counts what is mapped and never touched.
+
+The disk is still only watched, apart from DuckDB's own limit on spills. `RLIMIT_FSIZE` bounds one file, and a partitioned
+write has thousands; a quota needs privileges. What can be written between two looks is small beside `sql.reserved-bytes`.
+
+**Cost.** A statement that maps far more than it touches fails sooner.
+
+**Test.** `LockdownTest#theKernelRefusesABurstOfMemoryThatNobodyIsWatching`.
+`#theKernelRefusesABurstOfWritesThatNobodyIsWatching` is expected to fail.

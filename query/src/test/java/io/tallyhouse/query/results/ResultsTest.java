@@ -1,0 +1,56 @@
+package io.tallyhouse.query.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.ByteArrayInputStream;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ResultsTest {
+    private final MemoryObjectStore store = new MemoryObjectStore(InstantSource.system());
+
+    @Test
+    void aCrowdOfReadersLoadsFewPagesAtOnceAndHoldsUpNoOtherTenant() throws InterruptedException {
+        AtomicInteger loading = new AtomicInteger();
+        CountDownLatch slowDisk = new CountDownLatch(1);
+        ObjectStore slowForOne = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            if (method.getName().equals("read") && ((StoredObject) arguments[0]).key().contains(".1/")) {
+                loading.incrementAndGet();
+                slowDisk.await();
+            }
+            return method.invoke(store, arguments);
+        });
+        Results results = new Results(slowForOne, Long.MAX_VALUE);
+        Query crowded = finished(1);
+        List<Thread> crowd = Stream.generate(() -> Thread.startVirtualThread(() -> results.read(crowded, 0, page -> page)))
+                .limit(100)
+                .toList();
+        await().until(() -> loading.get() > 0 && crowd.stream().allMatch(reader -> reader.getState() == Thread.State.WAITING));
+
+        assertThat(loading).hasValueLessThanOrEqualTo(8);
+        assertThat(results.<byte[]>read(finished(2), 0, page -> page)).hasSize(1);
+        slowDisk.countDown();
+        for (Thread reader : crowd) {
+            reader.join();
+        }
+        assertThat(loading).hasValue(100);
+    }
+
+    private Query finished(int tenant) {
+        store.put("results/query.%d/run/0".formatted(tenant), new ByteArrayInputStream(new byte[1]));
+        Query.Builder query = Query.newBuilder();
+        query.getIdBuilder().setTenant(tenant).setUuid("query");
+        query.getResultBuilder().setRun("run");
+        return query.build();
+    }
+}
