@@ -11,8 +11,9 @@ reaches the server.
 
 **Fix.** None is possible in the server. The driver runs a statement as a query, which it can cancel, only if the statement
 is described with columns. It then sets the update count to -1 and reports a result set, which would break every program that
-writes. Closing the connection does cancel the write, and the manual says so.
+writes. We expected closing the connection to cancel
+the write, and a test showed that it does not. A connection that breaks does.
 
 **Cost.** None.
 
-**Test.** `FlightSqlIT#aWriteIsCancelledWhenItsConnectionIsClosed`. `#aWriteIsCancelledWithItsStatement` is expected to fail.
+**Test.** `FlightSqlIT#aWriteIsCancelledWhenItsClientGoesAway`. `#aWriteIsCancelledWithItsStatement` is expected to fail.

@@ -1,11 +1,11 @@
 package io.tallyhouse.catalog.home;
 
-import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.TableLifecycle;
 
 /** The changes to a tenant that must reach all of its shards. Each is safe to repeat, and to run on two nodes. */

@@ -44,7 +44,7 @@ public final class QueryMachine implements StateMachine {
             }
             case CLAIM_TIDYING -> reply = Tidyings.claim(command.getClaimTidying(), edits);
             case ERASE_TENANT -> reply.setMore(Tidyings.eraseTenant(command.getEraseTenant(), edits));
- case TIDIED -> Tidyings.done(command.getTidied(), edits);
+            case TIDIED -> Tidyings.done(command.getTidied(), edits);
             // A replica that is too old for a command must halt, not go on without it.
             case ACTION_NOT_SET -> throw new IllegalStateException("unknown command for a query");
         }

@@ -1,8 +1,8 @@
 package io.tallyhouse.catalog.queries;
 
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
@@ -16,7 +16,7 @@ final class Tidyings {
 
     private static final int MAX_ERASED = 1000;
 
- private Tidyings() {}
+    private Tidyings() {}
 
     /** Each is offered again after the lease, unless it is reported done. */
     static QueryReply.Builder claim(long leaseMs, QueryEdits edits) {

@@ -1,16 +1,15 @@
 package io.tallyhouse.catalog.home;
 
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import java.util.UUID;
 import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,17 +128,22 @@ class TenantsTest {
     void aDeletionWaitsForTheTenantsQueriesToBeErasedAndHasThatDoneAtOnce() {
         QueryLedger ledger = new QueryLedger(cluster.groups);
         long day = Duration.ofDays(1).toMillis();
-        QueryId id = QueryId.newBuilder().setTenant(cluster.tenant.id()).setUuid(new UUID(1, 1).toString()).build();
+        QueryId id = QueryId.newBuilder()
+                .setTenant(cluster.tenant.id())
+                .setUuid(new UUID(1, 1).toString())
+                .build();
         ledger.submit(QueryCommand.Submit.newBuilder()
                 .setId(id)
                 .setMaxOpen(1)
-                .setLifetimes(Lifetimes.newBuilder().setRunMs(day).setResultMs(day).setKeyMs(day)));
+                .setLifetimes(
+                        Lifetimes.newBuilder().setRunMs(day).setResultMs(day).setKeyMs(day)));
 
         tenants.delete("acme");
         cluster.sweepAfter(Duration.ofSeconds(10));
         assertThat(tenants.list("", 10).items()).hasSize(1);
         for (Query.Tidying step : List.of(Query.Tidying.RELEASE, Query.Tidying.ERASE)) {
-            Query claimed = ledger.claimTidying(Duration.ofSeconds(1)).getFirst().getQuery();
+            Query claimed =
+                    ledger.claimTidying(Duration.ofSeconds(1)).getFirst().getQuery();
             assertThat(claimed.getTidying()).isEqualTo(step);
             ledger.tidied(List.of(claimed));
         }

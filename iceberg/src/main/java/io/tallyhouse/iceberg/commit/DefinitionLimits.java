@@ -64,7 +64,11 @@ public final class DefinitionLimits {
         for (PartitionSpec spec : after.specs()) {
             require(
                     before.specsById().containsKey(spec.specId())
-                            || spec.fields().stream().map(PartitionField::fieldId).distinct().count() == spec.fields().size(),
+                            || spec.fields().stream()
+                                            .map(PartitionField::fieldId)
+                                            .distinct()
+                                            .count()
+                                    == spec.fields().size(),
                     "two fields of a partition spec have the same id");
         }
         SetMultimap<Integer, String> known = partitionMeanings(before);

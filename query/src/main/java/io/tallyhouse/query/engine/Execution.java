@@ -107,7 +107,8 @@ final class Execution {
             if (conflict != null && (change.equals(last) || proposal > MAX_PROPOSALS)) {
                 throw conflict;
             }
-            if (change.getMethod().isEmpty()) { return 0;
+            if (change.getMethod().isEmpty()) {
+                return 0;
             }
             last = change;
             Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target)
@@ -125,7 +126,9 @@ final class Execution {
         }
     }
 
-    private long send(Change change) { try { return Changes.send(tenant, change);
+    private long send(Change change) {
+        try {
+            return Changes.send(tenant, change);
         } catch (RequestException refused) {
             conflict = refused.failure() == Failure.CONFLICT ? refused : null;
             throw refused;

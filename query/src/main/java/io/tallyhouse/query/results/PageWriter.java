@@ -101,8 +101,7 @@ public final class PageWriter extends OutputStream {
 
     private boolean has(long bytes) {
         if (bytes > MAX_MESSAGE_BYTES) {
-            throw Failure.TOO_LARGE.because(
-                    "a row of the result is over %d MiB".formatted(MAX_MESSAGE_BYTES >> 20));
+            throw Failure.TOO_LARGE.because("a row of the result is over %d MiB".formatted(MAX_MESSAGE_BYTES >> 20));
         }
         neededBytes = bytes;
         return unparsed.size() >= bytes;

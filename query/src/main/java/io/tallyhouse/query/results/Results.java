@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -22,11 +21,10 @@ import java.util.function.Function;
 public final class Results {
     private static final String ROOT = ObjectStore.QUERY_RESULTS;
     private static final int LISTED = 1000;
-    
 
     private final ObjectStore store;
     private final long maxBytes;
- private final PageMemory memory = new PageMemory();
+    private final PageMemory memory = new PageMemory();
     /** Decoding takes a core from commits, and an unusual page takes tens of megabytes, so few do either at once. */
     private final Semaphore decoders = new Semaphore(2, true);
 
@@ -42,7 +40,7 @@ public final class Results {
     }
 
     public <T> T read(Query query, int page, Function<byte[], T> decoder) {
-        StoredObject object = store.stat(key(query.getId(), query.getResult().getRun(), page))
+        StoredObject object = store.find(key(query.getId(), query.getResult().getRun(), page))
                 .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
         return memory.holding(query.getId().getTenant(), object.size(), () -> {
             byte[] bytes = bytesOf(object);

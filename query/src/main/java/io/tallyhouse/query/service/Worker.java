@@ -1,6 +1,5 @@
 package io.tallyhouse.query.service;
 
-import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
@@ -10,6 +9,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -82,7 +82,8 @@ final class Worker implements AutoCloseable {
     public void close() {
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread);
-        List<QueryCommand.Beat.Held> held = runs.keySet().stream().map(Run::held).toList();
+        List<QueryCommand.Beat.Held> held =
+                runs.keySet().stream().map(Run::held).toList();
         runs.forEach(Worker::stop);
         if (!held.isEmpty()) {
             Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(() -> handBack(held)), HANDING_BACK);
@@ -93,7 +94,10 @@ final class Worker implements AutoCloseable {
 
     private void handBack(List<QueryCommand.Beat.Held> held) {
         try {
-            workshop.ledger().beat(QueryCommand.Beat.newBuilder().setMaxLostLeases(MAX_LOST_LEASES).addAllGivenUp(held));
+            workshop.ledger()
+                    .beat(QueryCommand.Beat.newBuilder()
+                            .setMaxLostLeases(MAX_LOST_LEASES)
+                            .addAllGivenUp(held));
         } catch (RequestException unreachable) {
             LOG.debug("the queries are rerun once their leases end: {}", unreachable.getMessage());
         }
@@ -143,7 +147,7 @@ final class Worker implements AutoCloseable {
         QueryCommand.Beat.Builder beat = QueryCommand.Beat.newBuilder()
                 .setWorker(node)
                 .setLeaseMs(lease.toMillis())
-.setMaxLostLeases(MAX_LOST_LEASES)
+                .setMaxLostLeases(MAX_LOST_LEASES)
                 .setRoom(room());
         runs.keySet().forEach(run -> beat.addHeld(run.held()));
         QueryReply reply = workshop.ledger().beat(beat);

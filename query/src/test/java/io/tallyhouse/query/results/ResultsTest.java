@@ -24,7 +24,8 @@ class ResultsTest {
         AtomicInteger loading = new AtomicInteger();
         CountDownLatch slowDisk = new CountDownLatch(1);
         ObjectStore slowForOne = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
-            if (method.getName().equals("read") && ((StoredObject) arguments[0]).key().contains(".1/")) {
+            if (method.getName().equals("read")
+                    && ((StoredObject) arguments[0]).key().contains(".1/")) {
                 loading.incrementAndGet();
                 slowDisk.await();
             }
@@ -32,10 +33,12 @@ class ResultsTest {
         });
         Results results = new Results(slowForOne, Long.MAX_VALUE);
         Query crowded = finished(1);
-        List<Thread> crowd = Stream.generate(() -> Thread.startVirtualThread(() -> results.read(crowded, 0, page -> page)))
+        List<Thread> crowd = Stream.generate(
+                        () -> Thread.startVirtualThread(() -> results.read(crowded, 0, page -> page)))
                 .limit(100)
                 .toList();
-        await().until(() -> loading.get() > 0 && crowd.stream().allMatch(reader -> reader.getState() == Thread.State.WAITING));
+        await().until(() ->
+                loading.get() > 0 && crowd.stream().allMatch(reader -> reader.getState() == Thread.State.WAITING));
 
         assertThat(loading).hasValueLessThanOrEqualTo(8);
         assertThat(results.<byte[]>read(finished(2), 0, page -> page)).hasSize(1);

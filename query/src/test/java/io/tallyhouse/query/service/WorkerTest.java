@@ -32,7 +32,6 @@ import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Function;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,10 +41,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The real ledger and worker, around an engine that fails when it is told to. */
 class WorkerTest {
     private interface Script {
- Outcome run(Attempt attempt) throws InterruptedException;
- }
+        Outcome run(Attempt attempt) throws InterruptedException;
+    }
 
- private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
+    private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
     private static final Outcome ONE_ROW_CHANGED = new Outcome(false, 1, 0, 0);
 
     private final MemoryGroups groups =
@@ -115,8 +114,15 @@ class WorkerTest {
     void aQueryWhoseWorkersKeepDyingIsEnded(boolean committing, String reported) {
         QueryId id = submit();
         for (int attempt = 1; attempt <= 4; attempt++) {
-            ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1).setMaxLostLeases(4));
-            ledger.save(QueryCommand.Save.newBuilder().setId(id).setAttempt(attempt).setNumber(attempt).setCommitting(committing));
+            ledger.beat(QueryCommand.Beat.newBuilder()
+                    .setRoom(Room.FOR_ANYONE)
+                    .setLeaseMs(1)
+                    .setMaxLostLeases(4));
+            ledger.save(QueryCommand.Save.newBuilder()
+                    .setId(id)
+                    .setAttempt(attempt)
+                    .setNumber(attempt)
+                    .setCommitting(committing));
             groups.advance(Duration.ofMillis(1));
         }
 
@@ -190,12 +196,11 @@ class WorkerTest {
         startWorker(queries, script);
     }
 
-    
-
     private void startWorker(Queries node, Script script) {
         Engine engine = new Engine() {
             @Override
-            public Outcome run(Tenant tenant, Statement statement, Attempt attempt) throws InterruptedException { return script.run(attempt);
+            public Outcome run(Tenant tenant, Statement statement, Attempt attempt) throws InterruptedException {
+                return script.run(attempt);
             }
 
             @Override

@@ -1,7 +1,5 @@
 package io.tallyhouse.tests.queries;
 
-import java.time.Duration;
-import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -11,12 +9,15 @@ import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.tests.harness.TestAuthority;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.Connection;
@@ -26,6 +27,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -39,8 +41,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class FlightSqlIT {
     private static final String ENDLESS_WRITE = "DELETE FROM t WHERE id <> (%s)".formatted(Sql.ENDLESS);
 
- @RegisterExtension
- static final TestCluster CLUSTER = new TestCluster(1)
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1)
             .with("sql.threads", 1)
             .with("flight.max-connections", 8)
             .withTls(TestAuthority.TRUSTED.issue("IP:127.0.0.1"));
@@ -114,17 +116,29 @@ class FlightSqlIT {
     }
 
     @Test
-    void aWriteIsCancelledWhenItsConnectionIsClosed() throws Exception {
+    void aWriteIsCancelledWhenItsClientGoesAway() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
-        Connection connection = connect(sql.credentials());
-        Statement statement = connection.createStatement();
-        Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeUpdate(ENDLESS_WRITE)));
-        Query write = awaitWrite();
-
-        catchThrowable(connection::close);
+        URI node = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
+        Query write;
+        try (ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket server = new Socket(node.getHost(), node.getPort())) {
+            String relayed = url().replace(node.getAuthority(), "127.0.0.1:" + relay.getLocalPort());
+            Thread.startVirtualThread(() -> catchThrowable(() -> {
+                try (Connection connection = DriverManager.getConnection(
+                        relayed + "&token=" + sql.tenant().token())) {
+                    connection.createStatement().executeUpdate(ENDLESS_WRITE);
+                }
+            }));
+            try (Socket client = relay.accept()) {
+                Thread.startVirtualThread(
+                        () -> catchThrowable(() -> client.getInputStream().transferTo(server.getOutputStream())));
+                Thread.startVirtualThread(
+                        () -> catchThrowable(() -> server.getInputStream().transferTo(client.getOutputStream())));
+                write = awaitWrite();
+            }
+        }
 
         Sql.awaitState(write, "cancelled");
-        client.join();
     }
 
     /** The driver sends nothing when an update is cancelled. */
@@ -133,7 +147,8 @@ class FlightSqlIT {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
         try (Connection connection = connect(sql.credentials());
                 Statement statement = connection.createStatement()) {
-            Thread client = Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeUpdate(ENDLESS_WRITE)));
+            Thread client =
+                    Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeUpdate(ENDLESS_WRITE)));
             Query write = awaitWrite();
 
             statement.cancel();
@@ -149,7 +164,10 @@ class FlightSqlIT {
     private Query awaitWrite() {
         List<QueryStatus> sent = await().atMost(TestCluster.PATIENCE)
                 .until(
-                        () -> sql.queries().list().filter(query -> ENDLESS_WRITE.equals(query.sql())).toList(),
+                        () -> sql.queries()
+                                .list()
+                                .filter(query -> ENDLESS_WRITE.equals(query.sql()))
+                                .toList(),
                         both -> both.size() == 2 && both.getFirst().state().equals("running"));
         return sql.queries().byId(sent.getFirst().queryId());
     }

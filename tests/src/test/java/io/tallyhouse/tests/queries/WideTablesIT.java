@@ -68,7 +68,9 @@ class WideTablesIT {
                 SELECT range, repeat('x', 20000) || range, [{a: repeat('y', 20000), b: range}], MAP {range: NULL}
                 FROM range(2048)""");
 
-        assertThat(wide.rows().rows().map(row -> List.of(
+        assertThat(wide.rows()
+                        .rows()
+                        .map(row -> List.of(
                                 row.get(0).asText(),
                                 row.get(1).asText().substring(20000),
                                 row.at("/2/0/b").asText(),

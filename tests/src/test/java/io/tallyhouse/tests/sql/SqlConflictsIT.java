@@ -1,6 +1,5 @@
 package io.tallyhouse.tests.sql;
 
-import io.tallyhouse.model.KnownBug;
 import static io.tallyhouse.model.Failure.CONFLICT;
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
@@ -9,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import java.util.List;
 import java.util.Map;
@@ -138,26 +138,33 @@ class SqlConflictsIT extends SqlTest {
 
     @Test
     void anEditOfOtherRowsDoesNotStopItOnceTheSnapshotBeforeThatHasExpired() {
-        run("CREATE TABLE t (k INTEGER, n INTEGER) PARTITIONED BY (k) WITH ('history.expire.max-snapshots-to-keep' = '1')");
+        run(
+                "CREATE TABLE t (k INTEGER, n INTEGER) PARTITIONED BY (k) WITH ('history.expire.max-snapshots-to-keep' = '1')");
         run("INSERT INTO t VALUES (1, 0), (2, 0)");
 
         boolean startedOver = startsOver("UPDATE t SET n = 1 WHERE k = 1", () -> {
-            List.of("INSERT INTO t VALUES (3, 0)", "DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (4, 0)").forEach(this::run);
+            List.of("INSERT INTO t VALUES (3, 0)", "DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (4, 0)")
+                    .forEach(this::run);
             await().atMost(PATIENCE).until(() -> table("t").snapshots().count() == 1);
         });
 
         assertRows("FROM t", "1|1", "2|0", "4|0");
-        KnownBug.stillFails("it started over", () -> assertThat(startedOver).as("it started over").isFalse());
+        KnownBug.stillFails(
+                "it started over",
+                () -> assertThat(startedOver).as("it started over").isFalse());
     }
 
     @Test
     void aBlindInsertDoesNotStopAReplacementThatReadsItsTableAndChangesItsColumns() {
         run("CREATE TABLE t AS SELECT 1 AS k");
 
-        boolean startedOver = startsOver("CREATE OR REPLACE TABLE t AS SELECT k, 0 AS n FROM t", () -> run("INSERT INTO t VALUES (2)"));
+        boolean startedOver = startsOver(
+                "CREATE OR REPLACE TABLE t AS SELECT k, 0 AS n FROM t", () -> run("INSERT INTO t VALUES (2)"));
 
         assertRows("SELECT k FROM t", "1", "2");
-        KnownBug.stillFails("it started over", () -> assertThat(startedOver).as("it started over").isFalse());
+        KnownBug.stillFails(
+                "it started over",
+                () -> assertThat(startedOver).as("it started over").isFalse());
     }
 
     @Test

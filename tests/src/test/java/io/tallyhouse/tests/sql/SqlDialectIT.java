@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import org.apache.iceberg.Partitioning;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,14 @@ class SqlDialectIT extends SqlTest {
     }
 
     @Test
+    void aTableThatNeverHadARowIsReplacedAsAnyOther() {
+        run("CREATE TABLE t (id INTEGER)");
+        run("CREATE OR REPLACE TABLE t (id VARCHAR, n INTEGER NOT NULL)");
+
+        assertRows("SELECT column_type FROM (DESCRIBE FROM t)", "VARCHAR", "INTEGER");
+    }
+
+    @Test
     void aStructKeepsItsLastField() {
         run("CREATE TABLE t AS SELECT 1 AS id, {x: 1} AS s");
 
@@ -124,6 +133,35 @@ class SqlDialectIT extends SqlTest {
                 "SELECT [18446744073709551615::UBIGINT], {uinteger: [4294967295::UINTEGER], b: 255::UTINYINT}",
                 rows("SELECT [18446744073709551615::DECIMAL(20, 0)], {uinteger: [4294967295], b: 255}")
                         .getFirst());
+    }
+
+    @Test
+    void aLongIntervalKeepsItsLength() {
+        assertRows(
+                "SELECT to_hours(3000001), -to_hours(3000001), [INTERVAL 25 HOUR]",
+                rows("SELECT INTERVAL '125000 days 1 hour', -INTERVAL '125000 days 1 hour', [to_hours(25)]")
+                        .getFirst());
+        assertRefused(INVALID, "nested interval", "SELECT [to_hours(3000001)]");
+    }
+
+    @Test
+    void aCollationIsNotDroppedInSilence() {
+        assertRefused(UNSUPPORTED, "collation", "CREATE TABLE t AS SELECT 'A' COLLATE NOCASE AS s");
+        run("CREATE TABLE t AS SELECT s COLLATE C AS s FROM (SELECT 'A' COLLATE NOCASE AS s)");
+
+        assertRows("SELECT s = 'a' FROM t", "false");
+    }
+
+    @Test
+    void aNamespaceWithADotIsNeverTakenForANestedOne() {
+        tenant.createNamespace(Namespace.of("app.old"));
+        run("CREATE TABLE \"app.old\".t AS SELECT 1 AS n");
+        assertThat(tenant.tables(Namespace.of("app.old"))).hasSize(1);
+        List.of("CREATE SCHEMA app.old", "CREATE TABLE app.old.t AS SELECT 2 AS n")
+                .forEach(this::run);
+
+        assertRefused(INVALID, "both exist", "DELETE FROM \"app.old\".t");
+        assertRows("FROM app.old.t", "2");
     }
 
     @Test
@@ -153,6 +191,8 @@ class SqlDialectIT extends SqlTest {
                 .extracting(Types.NestedField::name)
                 .hasSize(4)
                 .doesNotHaveDuplicates();
+        assertRows("SELECT count(*) FROM t", "4");
+        run("CREATE OR REPLACE TABLE t PARTITIONED BY (day(seen), month(other)) AS SELECT *, seen AS other FROM t");
         assertRows("SELECT count(*) FROM t", "4");
     }
 

@@ -1,25 +1,25 @@
 package io.tallyhouse.tests.sql;
 
-import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static io.tallyhouse.model.Failure.FORBIDDEN;
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.TOO_LARGE;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
+import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The guards as a tenant meets them. The two layers beneath them are tested one by one in the query module. */
@@ -89,8 +89,9 @@ class SqlGuardsIT extends SqlTest {
     void endsAStatementAtEachLimitAndServesTheNext() {
         Map<String, Object> limits = Map.of("sql.memory-bytes", 64 << 20, "sql.disk-bytes", 16 << 20, "sql.threads", 2);
         try (TestEngine tight = new TestEngine(scratch, limits);
-                TestEngine unconfined = new TestEngine(scratch, Map.of("sql.memory-bytes", 64 << 20, "sql.threads", 2, "sql.confine", false));
- TestEngine hasty = new TestEngine(scratch, Map.of("sql.max-seconds", 1, "sql.threads", 1))) {
+                TestEngine unconfined = new TestEngine(
+                        scratch, Map.of("sql.memory-bytes", 64 << 20, "sql.threads", 2, "sql.confine", false));
+                TestEngine hasty = new TestEngine(scratch, Map.of("sql.max-seconds", 1, "sql.threads", 1))) {
             String noise = "SELECT md5(range::TEXT) AS noise FROM range(1000000000)";
             assertFails(
                     TOO_LARGE,
@@ -133,16 +134,18 @@ class SqlGuardsIT extends SqlTest {
         Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
         engine.run(other, "CREATE TABLE t AS SELECT 1 AS n");
         for (String table : List.of("a", "b", "c")) {
-            run("CREATE TABLE %s PARTITIONED BY (part) AS SELECT range %% 16 AS part, uuid() AS id FROM range(400000)".formatted(table));
+            run("CREATE TABLE %s PARTITIONED BY (part) AS SELECT range %% 16 AS part, uuid() AS id FROM range(400000)"
+                    .formatted(table));
         }
         CLUSTER.admin().changeLimits(tenant.name(), Map.of("bytes", 1000L));
         try (TestEngine shared = new TestEngine(scratch, Map.of())) {
-            Thread limited = Thread.startVirtualThread(
-                    () -> catchThrowable(() -> shared.run(tenant, "SELECT max(id) FROM (FROM a UNION ALL FROM b UNION ALL FROM c)")));
+            Thread limited = Thread.startVirtualThread(() -> catchThrowable(
+                    () -> shared.run(tenant, "SELECT max(id) FROM (FROM a UNION ALL FROM b UNION ALL FROM c)")));
             try {
                 await().atMost(PATIENCE).until(() -> !shared.files("cache").isEmpty());
 
-                assertThat(CompletableFuture.supplyAsync(() -> shared.rows(other, "FROM t"), Thread::startVirtualThread))
+                assertThat(CompletableFuture.supplyAsync(
+                                () -> shared.rows(other, "FROM t"), Thread::startVirtualThread))
                         .succeedsWithin(Duration.ofMinutes(1))
                         .isEqualTo(List.of("1"));
                 assertThat(limited.isAlive()).isTrue();

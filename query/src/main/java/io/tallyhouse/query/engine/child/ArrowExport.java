@@ -1,13 +1,9 @@
 package io.tallyhouse.query.engine.child;
 
-import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
-import org.apache.arrow.vector.VectorUnloader;
-import org.apache.arrow.vector.VectorLoader;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -18,8 +14,11 @@ import org.apache.arrow.c.CDataDictionaryProvider;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
@@ -30,17 +29,17 @@ final class ArrowExport implements AutoCloseable {
 
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
- private final Result result;
+    private final Result result;
     private final MemorySegment options;
     private final CDataDictionaryProvider dictionaries = new CDataDictionaryProvider();
     private final ByteString.Output piece = ByteString.newOutput();
     private final VectorSchemaRoot root;
- private final VectorSchemaRoot batch;
+    private final VectorSchemaRoot batch;
     private final ArrowStreamWriter writer;
     private long rows;
 
- /** Of the rows in the root. */
- private int written;
+    /** Of the rows in the root. */
+    private int written;
 
     ArrowExport(Result result) {
         this.result = result;
@@ -65,7 +64,7 @@ final class ArrowExport implements AutoCloseable {
             columns.forEach(column -> CApi.DESTROY_LOGICAL_TYPE.destroy(column.type()));
         }
         this.batch = VectorSchemaRoot.create(root.getSchema(), ALLOCATOR);
- this.writer = new ArrowStreamWriter(batch, dictionaries, piece);
+        this.writer = new ArrowStreamWriter(batch, dictionaries, piece);
     }
 
     Reply next() throws IOException {
@@ -93,7 +92,7 @@ final class ArrowExport implements AutoCloseable {
     public void close() {
         writer.close();
         batch.close();
- root.close();
+        root.close();
         dictionaries.close();
         CApi.DESTROY_ARROW_OPTIONS.destroy(options);
         result.close();

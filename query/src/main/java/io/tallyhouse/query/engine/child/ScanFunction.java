@@ -98,7 +98,10 @@ public final class ScanFunction {
         Pass pass = Pass.newBuilder()
                 .setStream(stream.getId())
                 .setNumber(lastHeld.incrementAndGet())
-.addAllColumns(columns.stream().filter(column -> column >= 0).map(Long::intValue).toList())
+                .addAllColumns(columns.stream()
+                        .filter(column -> column >= 0)
+                        .map(Long::intValue)
+                        .toList())
                 .build();
         CApi.INIT_SET_MAX_THREADS.call(info, (long) stream.getMaxThreads());
         CApi.INIT_SET_INIT_DATA.call(info, hold(new BatchReader.Projection(pass, columns)), release);

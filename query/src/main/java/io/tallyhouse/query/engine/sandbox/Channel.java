@@ -83,8 +83,7 @@ final class Channel {
             for (int first = in.read(); first >= 0; first = in.read()) {
                 int length = CodedInputStream.readRawVarint32(first, in);
                 if (length < 0 || length > MAX_REPORT_BYTES) {
-                    kill(Failure.TOO_LARGE.because(
-                            "a row of the result, or the statement's plan, takes over 64 MiB"));
+                    kill(Failure.TOO_LARGE.because("a row of the result, or the statement's plan, takes over 64 MiB"));
                     return;
                 }
                 deliver(Report.parseFrom(UnsafeByteOperations.unsafeWrap(in.readNBytes(length))));

@@ -24,6 +24,8 @@ public final class Confinement {
             "/proc/self",
             "/proc/cpuinfo",
             "/proc/meminfo",
+            // Without it DuckDB's allocator maps over its own reservations, which the limit on memory does not catch.
+            "/proc/sys/vm/overcommit_memory",
             "/sys/devices/system/cpu",
             // DuckDB aborts if it can see its memory limit there but not read it.
             "/sys/fs/cgroup");
@@ -37,7 +39,7 @@ public final class Confinement {
     /** Run it in the child's directory. */
     public static void main(String[] command) throws IOException {
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
-        
+
         Libc.call("forbid core dumps", "setrlimit", RLIMIT_CORE, Libc.address(0, 0));
         Landlock paths = new Landlock();
         SYSTEM_PATHS.forEach(path -> paths.allowReading(Path.of(path)));

@@ -50,8 +50,8 @@ public final class Sandbox {
     private CompletableFuture<Reply> ready;
     private volatile Consumer<Report> scans = _ -> {};
     private volatile Instant forgetBy = Instant.MAX;
- private volatile Duration cpuAtBegin = Duration.ZERO;
- private volatile boolean isLowered;
+    private volatile Duration cpuAtBegin = Duration.ZERO;
+    private volatile boolean isLowered;
 
     Sandbox(Process process, Path home, Limits limits) {
         this.process = process;

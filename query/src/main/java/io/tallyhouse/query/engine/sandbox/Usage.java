@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import java.time.Duration;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 
 /** What a child occupies. Its files come and go, and it may end, while they are measured. */

@@ -1,7 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
-import java.lang.ref.SoftReference;
 import io.tallyhouse.data.columns.StoredColumn;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
@@ -18,7 +18,7 @@ final class CachedFile {
 
     volatile boolean isFilled;
     /** Files can each have another, and a footer is soon read again. */
- volatile SoftReference<@Nullable StoredColumn> layout = new SoftReference<>(null);
+    volatile SoftReference<@Nullable StoredColumn> layout = new SoftReference<>(null);
 
     // The cache's lock guards these.
     int holders;

@@ -30,7 +30,7 @@ public final class FileCache {
     private final Disk disk;
     private final Duration life;
     private final InstantSource clock;
-    
+
     private final Map<UUID, CachedFile> files = new HashMap<>();
     private final SequencedSet<CachedFile> idleInOrderOfEviction = new LinkedHashSet<>();
     private long heldBytes;
@@ -61,8 +61,6 @@ public final class FileCache {
     long capacityBytes() {
         return capacityBytes;
     }
-
-    
 
     /** No longer than the pin itself could have kept the file. */
     Instant forgetBy(PinnedTable table) {

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -24,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class FileQuery {
     private static final String OF_THIS_FILE = "[CAST(file_index AS BIGINT) + 1]";
 
- private final List<BiFunction<Projection, List<TableFile>, String>> columns = new ArrayList<>();
+    private final List<BiFunction<Projection, List<TableFile>, String>> columns = new ArrayList<>();
 
     private final IntFunction<@Nullable Type> types;
- private final Allowance allowance;
+    private final Allowance allowance;
 
     /** @param types by field id, null for a column that is not read */
     FileQuery(IntFunction<@Nullable Type> types, Allowance allowance) {
@@ -42,7 +41,9 @@ final class FileQuery {
 
     /** A column that is the same for all rows of a file. */
     FileQuery perFile(String name, String type, Function<TableFile, Object> value) {
-        columns.add((_, files) -> "CAST([%s] AS %s[])%s AS %s".formatted(Sql.list(files, file -> Sql.string(value.apply(file).toString())), type, OF_THIS_FILE, name));
+        columns.add((_, files) -> "CAST([%s] AS %s[])%s AS %s"
+                .formatted(
+                        Sql.list(files, file -> Sql.string(value.apply(file).toString())), type, OF_THIS_FILE, name));
         return this;
     }
 
@@ -86,7 +87,8 @@ final class FileQuery {
     private static String partitionValue(TableFile file, int sourceId, Type type) {
         List<PartitionField> fields = file.listed().spec().fields();
         for (int position = 0; position < fields.size(); position++) {
-            if (fields.get(position).sourceId() == sourceId && fields.get(position).transform().isIdentity()) {
+            if (fields.get(position).sourceId() == sourceId
+                    && fields.get(position).transform().isIdentity()) {
                 Object value = Partitions.value(file.listed().entry().getPartition(), position, type);
                 return value == null ? "NULL" : literal(type, value);
             }

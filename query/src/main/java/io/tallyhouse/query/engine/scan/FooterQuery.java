@@ -1,18 +1,18 @@
 package io.tallyhouse.query.engine.scan;
 
-import io.tallyhouse.model.Failure;
-import com.google.common.collect.Lists;
-import java.util.function.BiConsumer;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import io.tallyhouse.data.columns.StoredColumn;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Asks the child for files' columns, since footers may hold anything. Their types are as DuckDB reads them. */
 final class FooterQuery {
@@ -27,7 +27,8 @@ final class FooterQuery {
 
     /** Hands on each file with its root. */
     static void run(List<TableFile> files, Sandbox sandbox, BiConsumer<TableFile, StoredColumn> found) {
-        String reply = sandbox.runAside("""
+        String reply =
+                sandbox.runAside("""
                 SELECT CASE WHEN len(#1) <= %d THEN #1 END FROM (SELECT to_json(list({nodes: nodes, files: files})) FROM (
                     SELECT nodes, list(file_name) AS files FROM (
                         SELECT file_name, list({
@@ -36,7 +37,8 @@ final class FooterQuery {
                         FROM parquet_schema([%s]) GROUP BY file_name)
                     GROUP BY nodes))""".formatted(MAX_REPLY_CHARS, Sql.list(files, file -> Sql.string(file.input()))));
         if (reply.isEmpty() && files.size() == 1) {
-            throw Failure.TOO_LARGE.because("the list of columns takes over 4 MiB in " + files.getFirst().location());
+            throw Failure.TOO_LARGE.because("the list of columns takes over 4 MiB in "
+                    + files.getFirst().location());
         }
         if (reply.isEmpty()) {
             Lists.partition(files, Math.ceilDiv(files.size(), PARTS)).forEach(part -> run(part, sandbox, found));

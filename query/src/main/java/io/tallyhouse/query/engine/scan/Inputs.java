@@ -1,29 +1,28 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.google.common.graph.Traverser;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import java.util.function.IntPredicate;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
-import java.lang.ref.SoftReference;
-import java.util.IdentityHashMap;
-import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -97,7 +96,7 @@ final class Inputs implements AutoCloseable {
                 }
                 layouts.put(file.id(), layout);
             };
-            Map<TableFile, CachedFile> unread = new IdentityHashMap<>();
+            IdentityHashMap<TableFile, CachedFile> unread = new IdentityHashMap<>();
             for (int index = 0; index < files.size(); index++) {
                 StoredColumn known = cached.get(index).layout.get();
                 if (known == null) {
@@ -107,8 +106,11 @@ final class Inputs implements AutoCloseable {
                 }
             }
             for (List<TableFile> some : Iterables.partition(unread.keySet(), FOOTERS_AT_ONCE)) {
-                FooterQuery.run(some, sandbox, keep.andThen((file, layout) ->
-                        Objects.requireNonNull(unread.get(file)).layout = new SoftReference<>(layout)));
+                FooterQuery.run(
+                        some,
+                        sandbox,
+                        keep.andThen((file, layout) ->
+                                Objects.requireNonNull(unread.get(file)).layout = new SoftReference<>(layout)));
             }
             return layouts;
         }
@@ -121,8 +123,8 @@ final class Inputs implements AutoCloseable {
     private final FileCache cache;
     private final Sandbox sandbox;
     private final Downloads downloads = new Downloads();
- private final Object writing = new Object();
- private final Set<Hold> holds = new HashSet<>();
+    private final Object writing = new Object();
+    private final Set<Hold> holds = new HashSet<>();
     private final Map<String, Link> links = new HashMap<>();
     private long passingBytes;
     private long filesRead;

@@ -1,7 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
@@ -52,7 +52,7 @@ public final class PinnedTable {
     private final TableIdentifier name;
     private final JsonNode reply;
     private final int definitionChars;
- private final Schema schema;
+    private final Schema schema;
     private final Supplier<TableColumns> columns = Suppliers.memoize(this::parseColumns);
     private final Storage storage;
 
@@ -115,11 +115,11 @@ public final class PinnedTable {
     }
 
     /** Its schema and the rest as JSON. It takes about eight times that of the heap. */
- public int definitionChars() {
- return definitionChars;
- }
+    public int definitionChars() {
+        return definitionChars;
+    }
 
- public Schema schema() {
+    public Schema schema() {
         return schema;
     }
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.scan;
 
-import java.util.function.IntPredicate;
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import com.google.common.graph.Traverser;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Schema;
@@ -44,8 +44,8 @@ public final class ReadQuery {
 
     private final PinnedTable table;
     private final boolean withPlaces;
- private final IntPredicate wanted;
- private final Allowance allowance;
+    private final IntPredicate wanted;
+    private final Allowance allowance;
     private final Map<UUID, StoredColumn> layouts;
     private final Map<StoredColumn, StoredColumn> withIds = new HashMap<>();
     private final Map<PartitionId, Integer> partitionNumbers = new HashMap<>();
@@ -80,7 +80,12 @@ public final class ReadQuery {
     }
 
     /** @param wanted by position, the columns to read; the others are NULL */
-    static String of(Scan scan, IntPredicate wanted, List<ScanTask> tasks, Map<UUID, StoredColumn> layouts, Allowance allowance) {
+    static String of(
+            Scan scan,
+            IntPredicate wanted,
+            List<ScanTask> tasks,
+            Map<UUID, StoredColumn> layouts,
+            Allowance allowance) {
         ReadQuery query = new ReadQuery(scan, wanted, layouts, allowance);
         String parts =
                 tasks.stream()
@@ -112,7 +117,8 @@ public final class ReadQuery {
         List<Types.NestedField> columns = table.schema().columns();
         Map<Integer, Type> keyTypes = keyTypes(equalities);
         FileQuery rows =
-                new FileQuery(id -> keyTypes.getOrDefault(id, table.schema().findType(id)), allowance); if (!equalities.isEmpty()) {
+                new FileQuery(id -> keyTypes.getOrDefault(id, table.schema().findType(id)), allowance);
+        if (!equalities.isEmpty()) {
             ordered(rows);
         }
         List<String> selected = new ArrayList<>();
@@ -121,7 +127,8 @@ public final class ReadQuery {
             if (isWanted) {
                 rows.column("column" + column.fieldId(), from -> from.field(column.fieldId(), column.type()));
             }
-            selected.add(isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : "NULL");
+            selected.add(
+                    isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : "NULL");
         }
         Map<Integer, Integer> structIds = structIds(equalities);
         keyTypes.forEach((id, type) ->

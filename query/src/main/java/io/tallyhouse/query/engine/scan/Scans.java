@@ -173,7 +173,8 @@ public final class Scans implements AutoCloseable {
         }
         Parallel.map(held, LISTINGS_AT_ONCE, each -> {
             Listed listed = each.getKey();
-            String create = "CREATE OR REPLACE VIEW %s AS ".formatted(listed.scan().view());
+            String create =
+                    "CREATE OR REPLACE VIEW %s AS ".formatted(listed.scan().view());
             if (!each.getValue().read(listed.scan(), _ -> true, listed.tasks(), rows -> sandbox.post(create + rows))) {
                 stream(listed);
             }

@@ -1,17 +1,17 @@
 package io.tallyhouse.query.engine.scan;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Set;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.Pass;
 import io.tallyhouse.query.engine.child.Report;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -148,8 +148,9 @@ final class Streams implements AutoCloseable {
                 tasks = scan.tasks().iterator();
             }
             List<ScanTask> batch = new ArrayList<>();
-            for (long bytes = 0; bytes < batchBytes() && batch.size() < maxFiles && (!takenBack.isEmpty() || tasks.hasNext()); ) {
- batch.add(takenBack.isEmpty() ? tasks.next() : takenBack.remove());
+            for (long bytes = 0;
+                    bytes < batchBytes() && batch.size() < maxFiles && (!takenBack.isEmpty() || tasks.hasNext()); ) {
+                batch.add(takenBack.isEmpty() ? tasks.next() : takenBack.remove());
                 bytes += batch.getLast().data().sizeBytes();
             }
             return batch;

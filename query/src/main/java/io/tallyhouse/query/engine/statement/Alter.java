@@ -60,7 +60,8 @@ final class Alter {
                         .withDestination(
                                 to.isQualified()
                                         ? session.newName(to)
-                                        : to.spellings(from.namespace()).getLast())
+                                        : session.spellings(to, from.namespace())
+                                                .getLast())
                         .build()));
     }
 

@@ -42,12 +42,14 @@ final class Binder {
     private final Sandbox sandbox;
     private final Scans scans;
     private final Sources sources;
+    private final Namespaces names;
     private final Map<Found, String> views = new HashMap<>();
     private final Set<String> takenInLowerCase = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
     private final Deque<TableIdentifier> viewsBeingRead = new ArrayDeque<>();
 
-    Binder(Sandbox sandbox, Scans scans, Sources sources) {
+    Binder(Sandbox sandbox, Scans scans, Sources sources, Namespaces names) {
+        this.names = names;
         this.sandbox = sandbox;
         this.scans = scans;
         this.sources = sources;
@@ -90,7 +92,7 @@ final class Binder {
     }
 
     private Found find(Reference reference, Namespace home) {
-        List<TableIdentifier> spellings = reference.name().spellings(home);
+        List<TableIdentifier> spellings = reference.name().spellings(home, names::of);
         return sources.find(spellings, reference.unit() + reference.moment(), () -> snapshot(reference))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
     }

@@ -6,6 +6,7 @@ import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import io.tallyhouse.query.engine.write.NewTable;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.TypeUtil;
@@ -21,6 +24,10 @@ import org.apache.iceberg.types.Types;
 
 /** CREATE [OR REPLACE] TABLE, with its columns or from a query. */
 final class CreateTable {
+    private static final String SHAPE = Sql.hidden("shape");
+    private static final Pattern COLLATED =
+            Pattern.compile("(?i)\\bc\\d+ VARCHAR COLLATE (?!\"?(?:c|binary|posix)\\b)");
+
     private CreateTable() {}
 
     static Plan plan(Session session, Tokens tokens, boolean replaces) {
@@ -40,6 +47,7 @@ final class CreateTable {
             }
             query = Optional.of(session.bind(tokens.text()));
             columns = session.columns(query.get()).stream().map(session::field).toList();
+            requireNoCollation(session, query.get(), columns.size());
         } else {
             tokens.expectEnd();
         }
@@ -79,6 +87,19 @@ final class CreateTable {
                         ? session.writer().overwrite(table, query)
                         : session.writer()
                                 .redefine(table, wanted, query, session.scans().reads(table)));
+    }
+
+    /** A table cannot keep one, and would compare otherwise than in DuckDB. Only a table's definition shows them. */
+    private static void requireNoCollation(Session session, String query, int columns) {
+        String names = Sql.list(IntStream.range(0, columns).boxed().toList(), position -> "c" + position);
+        String definition = session.sandbox()
+                .run(
+                        "CREATE TEMP TABLE %s AS FROM (%s) AS query(%s) LIMIT 0".formatted(SHAPE, query, names),
+                        "SELECT sql FROM duckdb_tables()");
+        if (COLLATED.matcher(definition).find()) {
+            throw Failure.UNSUPPORTED.because(
+                    "a table cannot keep a column's collation; end the column with COLLATE C");
+        }
     }
 
     private static List<Types.NestedField> columns(Session session, Tokens list) {

@@ -14,13 +14,9 @@ import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 final class Definitions {
     private Definitions() {}
 
-    static Namespace namespace(Session session, Name name) {
-        return session.spelling(Name.namespace(name.written()), Name.namespace(name.folded()));
-    }
-
     static Plan createNamespace(Session session, Tokens tokens) {
         boolean mayExist = tokens.accept("IF NOT EXISTS");
-        Namespace namespace = namespace(session, tokens.name());
+        Namespace namespace = session.namespace(tokens.name());
         tokens.expectEnd();
         Change.Builder change = Changes.post(
                 session.tenant().prefix().to("namespaces"),
@@ -40,7 +36,7 @@ final class Definitions {
         Tenant tenant = session.tenant();
         Route route = isView
                 ? Views.route(tenant, session.spelling(name, true))
-                : isTable ? tenant.route(session.spelling(name, false)) : tenant.route(namespace(session, name));
+                : isTable ? tenant.route(session.spelling(name, false)) : tenant.route(session.namespace(name));
         Change.Builder change = Changes.delete(route);
         return Plan.Write.of(
                 mayBeAbsent

@@ -21,7 +21,7 @@ final class Listings {
             throw tokens.unexpected("SCHEMAS, TABLES or VIEWS");
         }
         Namespace parent = tokens.accept("FROM") || tokens.accept("IN")
-                ? Definitions.namespace(session, tokens.name())
+                ? session.namespace(tokens.name())
                 : namespaces ? Namespace.empty() : session.home();
         tokens.expectEnd();
         if (parent.isEmpty() && !namespaces) {

@@ -13,6 +13,7 @@ import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.TableWriter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +31,10 @@ public final class Session {
     private final Scans scans;
     private final Sources sources;
     private final Binding binding;
+    private final Namespaces namespaces;
     private final Binder binder;
     private final SqlTypes types = new SqlTypes();
+    private final Map<String, String> describedTypes = new HashMap<>();
 
     public Session(Statement statement, Tenant tenant, Sandbox sandbox, Scans scans, Sources sources, Binding binding) {
         this.statement = statement;
@@ -40,7 +43,8 @@ public final class Session {
         this.scans = scans;
         this.sources = sources;
         this.binding = binding;
-        this.binder = new Binder(sandbox, scans, sources);
+        this.namespaces = new Namespaces(tenant);
+        this.binder = new Binder(sandbox, scans, sources, namespaces);
     }
 
     Statement statement() {
@@ -68,7 +72,15 @@ public final class Session {
     }
 
     Namespace home() {
-        return Name.namespace(List.of(statement.namespace()));
+        return namespaces.of(List.of(statement.namespace()));
+    }
+
+    List<TableIdentifier> spellings(Name name, Namespace home) {
+        return name.spellings(home, namespaces::of);
+    }
+
+    Namespace namespace(Name name) {
+        return spelling(namespaces.of(name.written()), namespaces.of(name.folded()));
     }
 
     /** Returns the query as the child can run it. */
@@ -97,8 +109,12 @@ public final class Session {
     }
 
     Types.NestedField field(String name, Tokens type) {
-        String query = bind("SELECT CAST(NULL AS %s) AS c".formatted(type.text()));
-        return types.field(name, columns(query).getFirst().type());
+        String described = describedTypes.computeIfAbsent(
+                type.text(),
+                text -> columns(bind("SELECT CAST(NULL AS %s) AS c".formatted(text)))
+                        .getFirst()
+                        .type());
+        return types.field(name, described);
     }
 
     /**
@@ -107,7 +123,7 @@ public final class Session {
      * @param rewrites whether it will remove files, which compaction must then leave alone
      */
     Optional<PinnedTable> findTarget(Name name, boolean rewrites) {
-        List<TableIdentifier> spellings = name.spellings(home());
+        List<TableIdentifier> spellings = spellings(name, home());
         Optional<PinnedTable> target = sources.find(spellings, "", () -> Map.of("reserve", rewrites))
                 .map(found -> Optional.ofNullable(found.table())
                         .orElseThrow(() -> Failure.INVALID.because(found.name() + " is a view, not a table")));
@@ -118,12 +134,12 @@ public final class Session {
     PinnedTable target(Name name, boolean rewrites) {
         return findTarget(name, rewrites)
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because(
-                        "there is no table " + name.spellings(home()).getLast()));
+                        "there is no table " + spellings(name, home()).getLast()));
     }
 
     /** The spelling under which a table or view exists, or else the one for a new one. */
     TableIdentifier spelling(Name name, boolean isView) {
-        List<TableIdentifier> spellings = name.spellings(home());
+        List<TableIdentifier> spellings = spellings(name, home());
         return spellings.size() == 1
                 ? spellings.getFirst()
                 : spellings.stream()
@@ -134,19 +150,15 @@ public final class Session {
 
     /** Its namespace is spelled as it exists. */
     TableIdentifier newName(Name name) {
-        List<TableIdentifier> spellings = name.spellings(home());
+        List<TableIdentifier> spellings = spellings(name, home());
         Namespace written = spellings.getFirst().namespace();
         return TableIdentifier.of(
                 spelling(written, spellings.getLast().namespace()),
                 spellings.getLast().name());
     }
 
-    Namespace spelling(Namespace written, Namespace folded) {
-        return written.equals(folded)
-                        || Sources.ifPresent(() -> tenant.rest().get(tenant.route(written)))
-                                .isPresent()
-                ? written
-                : folded;
+    private Namespace spelling(Namespace written, Namespace folded) {
+        return written.equals(folded) || namespaces.exists(written) ? written : folded;
     }
 
     boolean exists(TableIdentifier name, boolean isView) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.statement;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -15,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -31,13 +31,13 @@ public final class Sources implements AutoCloseable {
 
     private static final long MAX_DEFINITION_CHARS = 8 << 20;
 
- private final Tenant tenant;
+    private final Tenant tenant;
     private final Consumer<Map<String, Source>> store;
     private final Map<String, Found> found = new ConcurrentHashMap<>();
     private final Queue<PinnedTable> pins = new ConcurrentLinkedQueue<>();
     private final Set<String> extended = ConcurrentHashMap.newKeySet();
     private final AtomicLong definitionChars = new AtomicLong();
- private volatile Map<String, Source> saved;
+    private volatile Map<String, Source> saved;
 
     /** Those that may be in the checkpoint, even if the saving seemed to fail. */
     private volatile List<String> offeredPinIds;

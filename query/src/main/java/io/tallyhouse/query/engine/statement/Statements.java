@@ -85,13 +85,13 @@ public final class Statements {
     private static String withExportableTypes(Session session, String bound) {
         List<Session.Column> columns = session.columns(bound);
         if (columns.stream()
-                .allMatch(column -> SqlTypes.castForArrow(column.type()).isEmpty())) {
+                .allMatch(column -> SqlTypes.forArrow("", column.type()).isEmpty())) {
             return bound;
         }
         List<String> selected = new ArrayList<>();
         for (Session.Column column : columns) {
-            selected.add("#%d%s AS %s"
-                    .formatted(selected.size() + 1, SqlTypes.castForArrow(column.type()), Sql.name(column.name())));
+            selected.add(
+                    SqlTypes.forArrow("#" + (selected.size() + 1), column.type()) + " AS " + Sql.name(column.name()));
         }
         return "SELECT %s FROM (%s)".formatted(String.join(", ", selected), bound);
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -32,13 +33,13 @@ public record Name(List<String> written, List<String> folded) {
     }
 
     /** In the order to try them. The last is for a new table. */
-    public List<TableIdentifier> spellings(Namespace home) {
+    public List<TableIdentifier> spellings(Namespace home, Function<List<String>, Namespace> namespaces) {
         if (!isQualified() && home.isEmpty()) {
             throw Failure.NO_SUCH_TABLE.because(
                     "give %s a namespace, as in app.%s, or give the query a default one".formatted(this, this));
         }
         return Stream.of(written, folded)
-                .map(parts -> isQualified() ? namespace(parts.subList(0, parts.size() - 1)) : home)
+                .map(parts -> isQualified() ? namespaces.apply(parts.subList(0, parts.size() - 1)) : home)
                 .flatMap(namespace ->
                         Stream.of(last(), folded.getLast()).map(table -> TableIdentifier.of(namespace, table)))
                 .distinct()

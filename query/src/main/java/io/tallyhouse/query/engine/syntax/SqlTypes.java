@@ -20,6 +20,8 @@ public final class SqlTypes {
     /** A struct without field names, which no cast can spell. */
     private static final Pattern UNNAMED = Pattern.compile("STRUCT\\([A-Z_]++(?: WITH TIME ZONE)?[,()\\[]");
 
+    private static final Pattern NESTED_INTERVAL = Pattern.compile("\\bINTERVAL[,)\\[]");
+
     private static final Map<String, String> WIDENED =
             Map.of("UTINYINT", "INTEGER", "USMALLINT", "INTEGER", "UINTEGER", "BIGINT", "UBIGINT", "DECIMAL(20,0)");
 
@@ -81,11 +83,25 @@ public final class SqlTypes {
         };
     }
 
+    /** A column of a result in a form that keeps its value in Arrow, whose intervals hold 292 years of nanoseconds. */
+    public static String forArrow(String column, String described) {
+        if (described.equals("INTERVAL")) {
+            String days = "CAST(hour(%s) // 24 AS INTEGER)".formatted(column);
+            return "CASE WHEN abs(hour(%1$s)) < 2562047 THEN %1$s ELSE %1$s - to_hours(24::BIGINT * %2$s) + to_days(%2$s) END"
+                    .formatted(column, days);
+        }
+        String cast = column + castForArrow(described);
+        return NESTED_INTERVAL.matcher(described).find()
+                ? "CASE WHEN regexp_matches(%s::VARCHAR, '\\d{7}:\\d\\d:') THEN error(%s) ELSE %s END"
+                        .formatted(column, "'a nested interval has a million hours or more; cast it to VARCHAR'", cast)
+                : cast;
+    }
+
     /**
      * The cast, if any, that a column of a result needs. DuckDB exports some types to Arrow as other values or as opaque
      * bytes, and Arrow's JDBC driver misreads unsigned numbers.
      */
-    public static String castForArrow(String described) {
+    private static String castForArrow(String described) {
         String kept = LOST_IN_ARROW
                 .matcher(described)
                 .replaceAll(match -> match.group(1) == null ? WIDENED.getOrDefault(match.group(), "VARCHAR") : "$1");

@@ -72,7 +72,7 @@ public final class Changes {
     }
 
     /** Returns how many rows it changed, which is none if its failure was tolerated. */
- public static long send(Tenant tenant, Change change) {
+    public static long send(Tenant tenant, Change change) {
         byte[] body = change.hasStoredBody()
                 ? read(tenant, change.getStoredBody())
                 : change.getBody().toByteArray();
@@ -84,17 +84,17 @@ public final class Changes {
                             body,
                             Resend.WITH_KEY,
                             UUID.fromString(change.getKey()));
- return change.getRows();
+            return change.getRows();
         } catch (RequestException refused) {
             if (change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS) {
                 throw Failure.CONFLICT.because(refused.getMessage(), refused);
             }
             if (!change.getToleratedList().contains(refused.failure().name())) {
                 throw refused;
-}
- return 0;
-}
-}
+            }
+            return 0;
+        }
+    }
 
     /** It reads and writes, also while the table has no name yet. */
     static Storage storage(Tenant tenant, String tableUuid) {

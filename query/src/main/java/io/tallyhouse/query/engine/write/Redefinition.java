@@ -1,11 +1,11 @@
 package io.tallyhouse.query.engine.write;
 
-import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.query.engine.Change;
+import io.tallyhouse.query.engine.scan.PinnedTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -96,7 +96,8 @@ public final class Redefinition {
 
     /** Whether what it would replace has this snapshot's rows and columns. */
     boolean replaces(PinnedTable read) {
-        return draft.base().lastSequenceNumber() == read.snapshotId() && draft.base().schema().sameSchema(read.schema());
+        return draft.base().lastSequenceNumber() == read.snapshotId()
+                && draft.base().schema().sameSchema(read.schema());
     }
 
     /**
@@ -112,24 +113,39 @@ public final class Redefinition {
         List<MetadataUpdate> updates = new ArrayList<>(draft.current().changes());
         if (creates) {
             updates.addFirst(new MetadataUpdate.AssignUUID(draft.base().uuid()));
+        } else {
+            setWholeDefinition(updates);
         }
         List<UpdateRequirement> requirements = new ArrayList<>(
                 creates
                         ? UpdateRequirements.forCreateTable(updates)
                         : UpdateRequirements.forReplaceTable(draft.base(), updates));
-        if (!creates) {
-            // Iceberg leaves out of the updates whatever is as wanted already, so that must stay as it is.
-            requirements.add(new UpdateRequirement.AssertCurrentSchemaID(draft.base().currentSchemaId()));
-            requirements.add(new UpdateRequirement.AssertDefaultSpecID(draft.base().defaultSpecId()));
+        Snapshot head = draft.base().currentSnapshot();
+        // On a table that never had a row, the catalog knows a replacement only by its asking nothing of the schema.
+        if (head != null) {
+            requirements.add(
+                    new UpdateRequirement.AssertCurrentSchemaID(draft.base().currentSchemaId()));
         }
         if (onlyOverBase) {
-            Snapshot head = draft.base().currentSnapshot();
             requirements.add(new UpdateRequirement.AssertRefSnapshotID(
                     SnapshotRef.MAIN_BRANCH, head == null ? null : head.snapshotId()));
         }
         return Changes.post(tenant.route(name), new UpdateTableRequest(requirements, updates))
                 .setStoredBody(destination().forLargeBody())
                 .setRows(TableWriter.rowsIn(files));
+    }
+
+    /** Iceberg leaves out what is as wanted already, but that may have changed by the time of the commit. */
+    private void setWholeDefinition(List<MetadataUpdate> updates) {
+        TableMetadata wanted = draft.current();
+        for (MetadataUpdate setting : List.of(
+                new MetadataUpdate.SetCurrentSchema(wanted.currentSchemaId()),
+                new MetadataUpdate.SetDefaultPartitionSpec(wanted.defaultSpecId()),
+                new MetadataUpdate.SetDefaultSortOrder(wanted.defaultSortOrderId()))) {
+            if (updates.stream().noneMatch(setting.getClass()::isInstance)) {
+                updates.addFirst(setting);
+            }
+        }
     }
 
     private void upload(Snapshot snapshot) {

@@ -71,7 +71,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     /**
      * Replaces the table as it is at the commit. If the query read it, that must be as it was read, or else rows
- * or columns would be lost unseen.
+     * or columns would be lost unseen.
      */
     public Supplier<Change> redefine(PinnedTable table, NewTable wanted, Optional<String> query, boolean readsItself) {
         Destination written = Redefinition.replace(tenant, table.name(), wanted).destination();

@@ -1,11 +1,11 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import static org.awaitility.Awaitility.await;
-import com.google.common.base.Splitter;
-import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +70,9 @@ class LockdownTest {
     @Test
     void theKernelRefusesABurstOfMemoryThatNobodyIsWatching() {
         try (Sandboxes sandboxes = sandboxes(true)) {
-            assertThatThrownBy(() -> sandboxes.borrow("tenant").run("SELECT sum(len(range(range, 150000)))::TEXT FROM range(2048)"))
+            assertThatThrownBy(() -> sandboxes
+                            .borrow("tenant")
+                            .run("SELECT sum(len(range(range, 150000)))::TEXT FROM range(2048)"))
                     .hasMessageContaining("sql.memory-bytes");
         }
     }
@@ -114,7 +116,9 @@ class LockdownTest {
 
     private static int niceness(ProcessHandle process) throws IOException {
         String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
-        return Integer.parseInt(Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')'))).get(17));
+        return Integer.parseInt(Splitter.on(' ')
+                .splitToList(stat.substring(stat.lastIndexOf(')')))
+                .get(17));
     }
 
     private Sandboxes sandboxes(boolean confined) {

@@ -8,7 +8,6 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Route;
-import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.random.forms.JsonForms;
 import io.tallyhouse.tests.random.model.Column;
 import io.tallyhouse.tests.random.model.Contents;
@@ -20,7 +19,6 @@ import io.tallyhouse.tests.random.model.Transform;
 import io.tallyhouse.tests.random.model.Type;
 import io.tallyhouse.tests.random.model.Values;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +29,8 @@ import java.util.stream.Stream;
 
 /** One real table, the model of it, and the account of what was done to both. */
 public final class Subject {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
     private final Tenant tenant;
     private final Table table;
     private final PyIceberg pyIceberg;
@@ -101,13 +101,11 @@ public final class Subject {
     public Query sql(String statement) {
         Query query =
                 tenant.queries().submit(statement.replace("$t", table.name().toString()));
-        Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
-        query.await(Duration.ofSeconds(5), _ -> {
-            if (Instant.now().isAfter(deadline)) {
-                query.cancel();
-                throw new IllegalStateException("the statement does not end");
-            }
-        });
+        if (!query.status(PATIENCE).hasEnded()) {
+            query.cancel();
+            throw new IllegalStateException("the statement does not end");
+        }
+        query.await();
         return query;
     }
 
