@@ -1823,13 +1823,13 @@ components:
         columns: {type: array, items: {$ref: '#/components/schemas/Column'}}
     Column:
       type: object
-      description: Bounds span those that files have given, and do not narrow when files are removed.
+      description: Bounds hold every live data file, and are absent for a UUID or if a file gave none. They narrow a little after rows are removed.
       required: [field-id, name]
       additionalProperties: false
       properties:
         field-id: {type: integer}
         name: {type: string}
-        null-count: {type: integer, description: 'Absent unless every live data file gave one'}
+        null-count: {type: integer, description: 'Absent unless every live data file gave one, and for a float in a struct'}
         lower-bound: {description: A typed value}
         upper-bound: {description: A typed value}
     Snapshot:

@@ -1,7 +1,14 @@
 package io.tallyhouse.catalog;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.queries.QueryMachine;
+import io.tallyhouse.catalog.queries.proto.Problem;
+import io.tallyhouse.catalog.queries.proto.QueryReply;
+import io.tallyhouse.catalog.table.proto.Refusal;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
@@ -14,7 +21,11 @@ public record ShardMachine(StateMachine tables, StateMachine home) implements St
 
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
-        return machineFor(command).apply(command.substring(1), position, rows);
+        StateMachine machine = machineFor(command);
+        return DraftRows.wholeOr(
+                rows,
+                draft -> machine.apply(command.substring(1), position, draft),
+                () -> internalError(ShardSection.of(command)).toByteString());
     }
 
     @Override
@@ -26,6 +37,24 @@ public record ShardMachine(StateMachine tables, StateMachine home) implements St
     public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
         tables.rebuilt(gap, position, rows);
         home.rebuilt(gap, position, rows);
+    }
+
+    /** Not a final refusal, since the command may have been a later step of a request that has begun. */
+    private static MessageLite internalError(ShardSection section) {
+        String failure = Failure.UNKNOWN.name();
+        String message = "the catalog met an internal error, which the node's log shows";
+        return switch (section) {
+            case TABLES ->
+                TableReply.newBuilder()
+                        .setRefusal(Refusal.newBuilder().setFailure(failure).setMessage(message))
+                        .build();
+            case HOME ->
+                HomeReply.newBuilder().setFailure(failure).setMessage(message).build();
+            case QUERIES ->
+                QueryReply.newBuilder()
+                        .setRefusal(Problem.newBuilder().setFailure(failure).setMessage(message))
+                        .build();
+        };
     }
 
     private StateMachine machineFor(ByteString request) {

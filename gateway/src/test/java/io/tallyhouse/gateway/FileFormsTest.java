@@ -2,6 +2,7 @@ package io.tallyhouse.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ class FileFormsTest extends GatewayTestBase {
             assertThat(listed.lowerBounds()).isEqualTo(bounds);
             assertThat(listed.upperBounds()).isEqualTo(bounds);
             assertThat(each.get("/statistics").ok().at("/columns/1/lower-bound"))
-                    .isEqualTo(json(typed));
+                    .isEqualTo(typeName.equals("uuid") ? MissingNode.getInstance() : json(typed));
         }
         assertThat(hexTable.get("/statistics").ok().at("/columns/1/null-count").asLong())
                 .isEqualTo(1);
@@ -101,6 +102,17 @@ class FileFormsTest extends GatewayTestBase {
                         bounds("1,1", "1,1", "2,2"), "distinct")
                 .forEach((bounds, cause) -> table.commit(table.body("append", table.file("a", bounds), ""))
                         .refused(400, cause));
+    }
+
+    @Test
+    void statisticsLeaveOutTheNullsOfAFloatInAStruct() {
+        TestTable nested = tableOf(Types.StructType.of(Types.NestedField.optional(3, "x", Types.DoubleType.get())));
+        String counts = ",'null-value-counts':{'keys':[1,3],'values':[0,0]}";
+
+        nested.commit(nested.body("append", nested.file("a", counts), "")).ok();
+
+        assertThat(nested.get("/statistics").ok().get("columns"))
+                .isEqualTo(json("[{'field-id':1,'name':'id','null-count':0},{'field-id':3,'name':'value.x'}]"));
     }
 
     @Test

@@ -3,6 +3,11 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.RefRetention;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +41,31 @@ class HistoryRoutesTest extends GatewayTestBase {
         acme.table("other").get("/files?pageToken=" + token).refused(404, "does not exist");
         table.get("/snapshots?pageToken=" + token).refused(400, "pageToken");
         table.get("/files?pageToken=" + token.substring(4)).refused(400, "pageToken");
+    }
+
+    @Test
+    void aNewTagDoesNotInheritTheAgeOfADroppedOne() {
+        table.append("a");
+        TableRef ref = TableRef.byId(table.id());
+        Catalog catalog = gateway.backend().catalog();
+        Definition present = catalog.tables().describe(ref).getDefinition();
+        Definition.Builder aged = present.toBuilder();
+        aged.getViewBuilder()
+                .putRefRetention(
+                        "week", RefRetention.newBuilder().setMaxRefAgeMs(5).build());
+        catalog.commits()
+                .commit(
+                        ref,
+                        Commit.newBuilder()
+                                .setDefinitionVersion(present.getVersion())
+                                .setDefinitionChange(
+                                        DefinitionChange.newBuilder().setNext(aged))
+                                .build());
+
+        acme.caller.send("PUT", table.path() + "/tags/week", "").ok();
+
+        assertThat(catalog.tables().describe(ref).getDefinition().getView().getRefRetentionMap())
+                .isEmpty();
     }
 
     @Test

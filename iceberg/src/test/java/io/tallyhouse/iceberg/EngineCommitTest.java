@@ -65,13 +65,14 @@ class EngineCommitTest {
         transaction
                 .manageSnapshots()
                 .createTag("done", lastId)
-                .setMaxRefAgeMs("done", 5)
+                .setMinSnapshotsToKeep("main", 5)
                 .commit();
         transaction.commitTransaction();
 
         assertThat(lake.head(table)).isEqualTo(4);
         assertThat(engine.refs().get("done"))
-                .isEqualTo(SnapshotRef.tagBuilder(lastId).maxRefAgeMs(5L).build());
+                .isEqualTo(SnapshotRef.tagBuilder(lastId).build());
+        assertThat(engine.refs().get("main").minSnapshotsToKeep()).isEqualTo(5);
         assertThat(engine.currentSnapshot().schemaId()).isEqualTo(1);
         assertThat(Lake.tasks(engine.newScan()))
                 .singleElement()

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.table;
 
-import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.catalog.table.proto.FileChanges;
 import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
@@ -25,21 +24,11 @@ import java.util.Map;
  * refuses all that is wrong with the commit itself, so the state machine can take it on trust.
  */
 final class CommitPlan {
-    private static final int MAX_FILES = 2_000_000;
+    static final int MAX_FILES = 2_000_000;
     private static final int MAX_SNAPSHOTS = 1_000;
     private static final int MAX_KEYS = 10_000;
     private static final int MAX_KEY_LENGTH = 255;
     private static final int MAX_SUMMARY_BYTES = 64 << 10;
-
-    /** A part is a few milliseconds' work for the shard. A removal counts twice. */
-    private static final int PART_CHANGES = 512;
-
-    /** What the shard's other tables hardly notice. */
-    private static final int SMALL_PART_CHANGES = 64;
-    /** Each part takes three round trips, and the table's own writers wait for two of them. */
-    private static final int MAX_SMALL_PARTS = 1024;
-
-    private static final int BYTES_PER_CHANGE = 2 << 10;
 
     private final Commit commit;
     private final Map<String, Addition.Builder> additions = new LinkedHashMap<>();
@@ -48,23 +37,20 @@ final class CommitPlan {
     private final Map<String, Reference> references = new LinkedHashMap<>();
     private final CommitHeader.Builder header = CommitHeader.newBuilder();
 
-    /** @param revived the added files are ones that the table already knows, which a restore brings back */
-    CommitPlan(Commit commit, boolean revived) {
+    CommitPlan(Commit commit) {
         this.commit = commit;
         checkShape();
         Commit.Builder bare = commit.toBuilder().clearKnownUploads();
         for (int step = 0; step < commit.getSnapshotsCount(); step++) {
-            plan(step, commit.getSnapshots(step), revived);
+            plan(step, commit.getSnapshots(step));
             SnapshotDraft.Builder draft =
                     bare.getSnapshotsBuilder(step).clearAdd().clearRemove();
             if (draft.build().getSerializedSize() > MAX_SUMMARY_BYTES) {
                 throw Failure.TOO_LARGE.because("a snapshot's summary is over 64 KB");
             }
         }
-        header.setCommit(bare).setRestore(revived);
-        if (!revived) {
-            unchecked.putAll(additions);
-        }
+        header.setCommit(bare);
+        unchecked.putAll(additions);
         if (commit.hasDefinitionChange()) {
             header.setOptions(TableProperties.options(commit.getDefinitionChange()));
         }
@@ -93,35 +79,22 @@ final class CommitPlan {
 
     /** At least one. */
     List<FileChanges> parts() {
-        return parts(PART_CHANGES);
+        return parts(Parts.CHANGES);
     }
 
     /** For a commit that must be staged while other tenants commit. */
     List<FileChanges> smallParts() {
-        int changes = 2 * removals.size() + references.size() + additions.size();
-        return parts(Math.clamp(changes / MAX_SMALL_PARTS, SMALL_PART_CHANGES, PART_CHANGES));
+        return parts(Parts.small(removals.size(), (long) references.size() + additions.size()));
     }
 
     private List<FileChanges> parts(int partChanges) {
-        Parts parts = new Parts(partChanges);
-        removals.values().forEach(removal -> parts.withRoom(removal, 2).addRemovals(removal));
-        references.values().forEach(reference -> parts.withRoom(reference, 1).addReferences(reference));
-        for (Addition.Builder each : additions.values()) {
-            Addition addition = withColumnsApart(each.build());
-            parts.withRoom(addition, 1).addAdditions(addition);
-        }
-        return parts.all.stream().map(FileChanges.Builder::build).toList();
-    }
-
-    private static Addition withColumnsApart(Addition addition) {
-        FileEntry file = addition.getFile();
-        return addition.toBuilder()
-                .setFile(file.toBuilder().clearColumns())
-                .setColumns(FileEntry.newBuilder()
-                        .addAllColumns(file.getColumnsList())
-                        .build()
-                        .toByteString())
-                .build();
+        List<FileChanges> all = new ArrayList<>();
+        Parts parts = new Parts(partChanges, all::add);
+        removals.values().forEach(parts::add);
+        references.values().forEach(parts::add);
+        additions.values().forEach(addition -> parts.add(addition.build()));
+        all.add(parts.last());
+        return all;
     }
 
     private void checkShape() {
@@ -146,7 +119,7 @@ final class CommitPlan {
         }
     }
 
-    private void plan(int step, SnapshotDraft draft, boolean revived) {
+    private void plan(int step, SnapshotDraft draft) {
         checkOperation(draft);
         for (String path : draft.getRemoveList()) {
             Addition.Builder earlier = additions.get(path);
@@ -165,8 +138,7 @@ final class CommitPlan {
         }
         for (int ordinal = 0; ordinal < draft.getAddCount(); ordinal++) {
             FileEntry file = draft.getAdd(ordinal);
-            Addition.Builder addition =
-                    Addition.newBuilder().setStep(step).setRevived(revived).setFile(file);
+            Addition.Builder addition = Addition.newBuilder().setStep(step).setFile(file);
             addition.getFileBuilder().setOrdinal(ordinal).setDataSequenceNumber(sequenceNumber(draft, file));
             if (additions.put(file.getPath(), addition) != null) {
                 throw Failure.INVALID.because("file '%s' is added twice".formatted(file.getPath()));
@@ -177,7 +149,7 @@ final class CommitPlan {
             }
         }
         // An engine that rewrites delete files under a strict base may carry along ones that no longer apply.
-        if (!revived && !(commit.hasBaseSnapshotId() && draft.getOperation() == Operation.REPLACE)) {
+        if (!(commit.hasBaseSnapshotId() && draft.getOperation() == Operation.REPLACE)) {
             draft.getAddList().forEach(this::planReference);
         }
     }
@@ -227,28 +199,6 @@ final class CommitPlan {
     private static void require(boolean condition, String rule) {
         if (!condition) {
             throw Failure.INVALID.because(rule);
-        }
-    }
-
-    private static final class Parts {
-        private final List<FileChanges.Builder> all = new ArrayList<>(List.of(FileChanges.newBuilder()));
-        private final int maxChanges;
-        private int changes;
-        private int bytes;
-
-        Parts(int maxChanges) {
-            this.maxChanges = maxChanges;
-        }
-
-        FileChanges.Builder withRoom(MessageLite change, int weight) {
-            if (changes >= maxChanges || bytes >= maxChanges * BYTES_PER_CHANGE) {
-                all.add(FileChanges.newBuilder());
-                changes = 0;
-                bytes = 0;
-            }
-            changes += weight;
-            bytes += change.getSerializedSize();
-            return all.getLast();
         }
     }
 }

@@ -64,11 +64,6 @@ final class Committer implements Commits {
     }
 
     @Override
-    public CompletableFuture<CommitResult> commit(TableRef table, Commit commit, Steps steps) {
-        return commit(table, commit, false, steps);
-    }
-
-    @Override
     public Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys) {
         try {
             return lookUp(TableRef.byId(table), keys);
@@ -102,8 +97,7 @@ final class Committer implements Commits {
     @Override
     public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
         return firstAnswer(table.id(), keys)
-                .orElseGet(() -> new Restore(tables, pins, table, snapshotId, pause -> pauseWriters(table.id(), pause))
-                        .run(keys, commit -> Steps.await(steps -> commit(table, commit, true, steps))));
+                .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit).run(table, snapshotId, keys));
     }
 
     @Override
@@ -129,15 +123,11 @@ final class Committer implements Commits {
                         .getHead();
     }
 
-    private Head pauseWriters(TableId table, Duration pause) {
-        return shards.execute(command(target(table)).setPauseWritersMs(pause.toMillis()))
-                .getHead();
-    }
-
-    private CompletableFuture<CommitResult> commit(TableRef table, Commit commit, boolean revived, Steps steps) {
+    @Override
+    public CompletableFuture<CommitResult> commit(TableRef table, Commit commit, Steps steps) {
         return withRechecks(steps, checkedAtIndex -> {
                     CompletableFuture<TableCommand.Land> prepared =
-                            Steps.now(() -> prepare(table.id(), commit, revived, checkedAtIndex, steps));
+                            Steps.now(() -> prepare(table.id(), commit, checkedAtIndex, steps));
                     return prepared.thenCompose(
                                     land -> shards.submit(command(target(table)).setLand(land), steps))
                             .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
@@ -177,16 +167,16 @@ final class Committer implements Commits {
 
     /** Only a repeated check may block the calling thread. */
     private CompletableFuture<TableCommand.Land> prepare(
-            TableId table, Commit commit, boolean revived, long checkedAtIndex, Steps steps) {
+            TableId table, Commit commit, long checkedAtIndex, Steps steps) {
         boolean repeated = checkedAtIndex != 0;
-        CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit, revived);
+        CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit);
         if (repeated) {
             rechecks.requireUnknown(table, plan.uncheckedFiles());
         } else {
             plan.acceptKnownUploads();
         }
         List<FileChanges.Addition.Builder> unchecked = plan.uncheckedFiles();
-        boolean checksNames = !revived && reusedNames.mayConcern(table, commit, repeated);
+        boolean checksNames = reusedNames.mayConcern(table, commit, repeated);
         return steps.run(checksNames || !unchecked.isEmpty(), () -> {
                     store.completeFiles(table, unchecked);
                     TableCommand.Land.Builder land =
@@ -209,27 +199,9 @@ final class Committer implements Commits {
     }
 
     private TableCommand.Land stageAll(TableId table, TableCommand.Land.Builder land, List<FileChanges> parts) {
-        long stage = random.nextLong() | 1;
-        for (int index = 0; index < parts.size(); index++) {
-            stage(
-                    table,
-                    TableCommand.StagePart.newBuilder()
-                            .setStage(stage)
-                            .setIndex(index)
-                            .setChanges(parts.get(index).toByteString()));
-        }
-        return land.setStage(stage).setParts(parts.size()).build();
-    }
-
-    private void stage(TableId table, TableCommand.StagePart.Builder part) {
-        try {
-            shards.execute(command(target(table)).setStagePart(part));
-        } catch (RequestException failed) {
-            // Whatever became of the part, the commit has not begun.
-            throw failed.failure() == Failure.UNKNOWN
-                    ? Failure.UNAVAILABLE.because("the commit could not be staged", failed)
-                    : failed;
-        }
+        Stage stage = new Stage(shards, table, random);
+        parts.subList(0, parts.size() - 1).forEach(stage::add);
+        return stage.finish(land, parts.getLast());
     }
 
     /** The first attempt claims index zero, which is true of any check and is enough for files uploaded lately. */

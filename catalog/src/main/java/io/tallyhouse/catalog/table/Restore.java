@@ -2,13 +2,12 @@ package io.tallyhouse.catalog.table;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import io.tallyhouse.catalog.table.proto.CommitHeader;
+import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Pin;
@@ -20,14 +19,10 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import org.slf4j.LoggerFactory;
 
 /** Commits the difference between the head and an earlier snapshot. If writers keep overtaking it, it pauses them. */
@@ -39,33 +34,21 @@ final class Restore {
 
     private static final Duration LEASE = Duration.ofMinutes(30);
 
-    interface Pauser {
-        /** Returns the head. A duration of zero lets the writers go on. */
-        Head pause(Duration duration);
-    }
-
+    private final ShardClient shards;
     private final Tables tables;
     private final Pins pins;
-    private final TableRef table;
-    private final long snapshotId;
-    private final Pauser pauseWriters;
+    private final RandomGenerator random;
+    private final BooleanSupplier othersCommit;
 
-    /** By path, what the snapshot has and {@link #head} lacks, and the other way round. */
-    private final Map<String, FileEntry> missing = new LinkedHashMap<>();
-
-    private final Set<String> surplus = new LinkedHashSet<>();
-    private long head;
-
-    Restore(Tables tables, Pins pins, TableRef table, long snapshotId, Pauser pauseWriters) {
-        this.pauseWriters = pauseWriters;
+    Restore(ShardClient shards, Tables tables, Pins pins, RandomGenerator random, BooleanSupplier othersCommit) {
+        this.shards = shards;
         this.tables = tables;
         this.pins = pins;
-        this.table = table;
-        this.snapshotId = snapshotId;
-        this.head = snapshotId;
+        this.random = random;
+        this.othersCommit = othersCommit;
     }
 
-    CommitResult run(List<RequestKey> keys, Function<Commit, CommitResult> committer) {
+    CommitResult run(TableRef table, long snapshotId, List<RequestKey> keys) {
         Pin pinned = pins.pin(table, OptionalLong.of(snapshotId), Comparators.min(LEASE, pins.longestLife()));
         long pin = pinned.getNumber();
         boolean pausing = false;
@@ -76,12 +59,9 @@ final class Restore {
                 Duration pause = Comparators.min(
                         LONGEST_PAUSE, lastAttempt.elapsed().multipliedBy(2).plusSeconds(1));
                 lastAttempt.reset().start();
-                Head now = pausing ? pauseWriters.pause(pause) : tables.head(table);
-                catchUp(now.getSnapshotId());
-                // Without the pin, files of the snapshot might have gone unnoticed.
-                pins.find(table.id(), pin);
+                Head now = pausing ? pauseWriters(table, pause) : tables.head(table);
                 try {
-                    return committer.apply(commit(keys, pinned.getSnapshot(), now));
+                    return attempt(table, pinned, now, keys);
                 } catch (RequestException refused) {
                     if (refused.failure() != Failure.CONFLICT) {
                         throw refused;
@@ -94,56 +74,53 @@ final class Restore {
             }
         } finally {
             if (pausing) {
-                endEarly(() -> pauseWriters.pause(Duration.ZERO));
+                endEarly(() -> pauseWriters(table, Duration.ZERO));
             }
             endEarly(() -> pins.release(table.id(), pin));
         }
     }
 
-    private void catchUp(long newHead) {
-        forEachChange(ChangeScan.Direction.REMOVED, newHead, file -> {
-            if (file.getAddedSnapshot() <= head && !surplus.remove(file.getPath())) {
-                missing.put(file.getPath(), file);
-            }
-        });
-        forEachChange(ChangeScan.Direction.ADDED, newHead, file -> {
-            boolean inNewHead = file.getRemovedSnapshot() == 0 || file.getRemovedSnapshot() > newHead;
-            if (inNewHead && missing.remove(file.getPath()) == null) {
-                surplus.add(file.getPath());
-            }
-        });
-        head = newHead;
+    /** Each works the difference out afresh: what happened since an earlier head may have been forgotten with it. */
+    private CommitResult attempt(TableRef table, Pin pinned, Head now, List<RequestKey> keys) {
+        RestoredFiles files = new RestoredFiles(tables, table.id(), pinned.getSnapshot(), now);
+        Stage stage = new Stage(shards, table.id(), random);
+        Parts parts = new Parts(othersCommit.getAsBoolean() ? files.smallPartChanges() : Parts.CHANGES, stage::add);
+        boolean addsUp = files.addTo(parts);
+        // Without the pin, files of the snapshot might have gone unnoticed.
+        pins.find(table.id(), pinned.getNumber());
+        if (!addsUp) {
+            throw Failure.CONFLICT.because("the table's files changed while the restore listed them");
+        }
+        CommitHeader.Builder header = new CommitPlan(commit(table, keys, pinned.getSnapshot(), now, files))
+                .header(0).toBuilder().setRestore(true);
+        TableCommand.Land land = stage.finish(TableCommand.Land.newBuilder().setHeader(header), parts.last());
+        return shards.execute(ShardClient.command(ShardClient.target(table)).setLand(land))
+                .getResult();
     }
 
-    private void forEachChange(ChangeScan.Direction direction, long newHead, Consumer<FileEntry> action) {
-        ChangeScan.Builder scan = ChangeScan.newBuilder()
-                .setDirection(direction)
-                .setAfterSnapshot(head)
-                .setThroughSnapshot(newHead);
-        do {
-            FilePage page = tables.changes(table.id(), scan.build());
-            page.getFilesList().forEach(action);
-            scan.setPageToken(page.getNextPageToken());
-        } while (!scan.getPageToken().isEmpty());
-    }
-
-    private Commit commit(List<RequestKey> keys, Snapshot restored, Head now) {
+    /** Without its files. */
+    private Commit commit(TableRef table, List<RequestKey> keys, Snapshot restored, Head now, RestoredFiles files) {
         Commit.Builder commit = Commit.newBuilder().setSchemaId(now.getSchemaId());
         if (restored.getSchemaId() != now.getSchemaId()) {
             TableLayout layout = tables.layout(table.id(), now.getDefinitionVersion());
             commit.setDefinitionVersion(now.getDefinitionVersion());
             new RestoredColumns(tables, table.id(), layout, restored)
-                    .change(head, missing.values())
+                    .change(now.getSnapshotId(), files)
                     .ifPresent(commit::setDefinitionChange);
         }
-        return commit.setBaseSnapshotId(head)
+        return commit.setBaseSnapshotId(now.getSnapshotId())
                 .addAllKeys(keys)
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.OVERWRITE)
-                        .addAllAdd(missing.values())
-                        .addAllRemove(surplus)
-                        .putSummary("restored-snapshot-id", Long.toString(snapshotId)))
+                        .putSummary("restored-snapshot-id", Long.toString(restored.getId())))
                 .build();
+    }
+
+    /** Returns the head. A duration of zero lets the writers go on. */
+    private Head pauseWriters(TableRef table, Duration pause) {
+        return shards.execute(
+                        ShardClient.command(ShardClient.target(table.id())).setPauseWritersMs(pause.toMillis()))
+                .getHead();
     }
 
     private static void endEarly(Runnable lease) {

@@ -12,15 +12,11 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +40,7 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
     private static final int SNAPSHOTS_PER_PAGE = 1_000;
 
     /** @param revived the files that the restore brings back to {@code head} */
-    Optional<DefinitionChange> change(long head, Collection<FileEntry> revived) {
+    Optional<DefinitionChange> change(long head, RestoredFiles revived) {
         DefinitionPart own = schemaPart(restored.getSchemaId());
         Schema then = SchemaParser.fromJson(own.getJson());
         if (!Definitions.isFromBeforeRedefinition(now.definition(), restored.getId())
@@ -68,7 +64,7 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
         PartitionSpec spec = partitioning(schema, revived);
         Set<Integer> specIds = new TreeSet<>(present.getSpecIdsList());
         specIds.add(spec.specId());
-        revived.forEach(file -> specIds.add(file.getSpecId()));
+        specIds.addAll(revived.specIds());
         next.setDefaultSpecId(spec.specId()).clearSpecIds().addAllSpecIds(specIds);
 
         SortOrder order = SortOrder.unsorted();
@@ -142,11 +138,10 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
     }
 
     /** Snapshots do not record their partitioning, so it is that of the newest rows if it still fits, or else none. */
-    private PartitionSpec partitioning(Schema schema, Collection<FileEntry> revived) {
-        Stream<PartitionSpec> newest = revived.stream()
-                .filter(file -> file.getKind() == FileKind.DATA)
-                .max(Comparator.comparingLong(FileEntry::getDataSequenceNumber))
-                .map(file -> now.spec(file.getSpecId()))
+    private PartitionSpec partitioning(Schema schema, RestoredFiles revived) {
+        Stream<PartitionSpec> newest = revived.newestDataBySpec().entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .map(spec -> now.spec(spec.getKey()))
                 .stream();
         return Stream.concat(
                         newest,

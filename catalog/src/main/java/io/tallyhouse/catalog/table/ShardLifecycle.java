@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.catalog.table.proto.TenantRow;
+import io.tallyhouse.catalog.table.state.Retentions;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Head;
@@ -64,7 +65,7 @@ record ShardLifecycle(ShardClient shards) implements TableLifecycle {
         changeTenant(
                 shard,
                 tenant,
-                TenantRow.newBuilder().setRetentionVersion(version).setRetention(TableProperties.capped(retention)));
+                TenantRow.newBuilder().setRetentionVersion(version).setRetention(Retentions.capped(retention)));
     }
 
     @Override

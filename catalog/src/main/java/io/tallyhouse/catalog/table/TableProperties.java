@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.table.proto.TableOptions;
+import io.tallyhouse.catalog.table.state.Retentions;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -9,7 +10,6 @@ import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableLayout;
-import java.time.Duration;
 import java.util.Map;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -20,9 +20,6 @@ final class TableProperties {
     private static final String MIN_SNAPSHOTS = "history.expire.min-snapshots-to-keep";
     private static final String MAX_SNAPSHOTS = "history.expire.max-snapshots-to-keep";
     private static final String COMPACTION = "compaction.enabled";
-
-    /** As good as for ever, and safe to add to a time. */
-    private static final long FOR_EVER = Duration.ofDays(1000 * 365).toMillis();
 
     private static final int MAX_DEFINITION_BYTES = 1 << 20;
     private static final int MAX_TAGS = 1_000;
@@ -39,7 +36,7 @@ final class TableProperties {
         // Only the Iceberg view acts on it, but a misspelt value is refused here with the others.
         var _ = flag(properties, Definitions.BLIND_APPENDS);
         TableOptions.Builder options = TableOptions.newBuilder()
-                .setRetention(capped(Retention.newBuilder()
+                .setRetention(Retentions.capped(Retention.newBuilder()
                         .setMaxAgeMs(number(properties, MAX_AGE_MS, 0))
                         .setMinSnapshots(number(properties, MIN_SNAPSHOTS, 1))
                         .setMaxSnapshots(number(properties, MAX_SNAPSHOTS, 1))
@@ -53,14 +50,6 @@ final class TableProperties {
             }
         }
         return options.build();
-    }
-
-    static Retention capped(Retention retention) {
-        return Retention.newBuilder()
-                .setMaxAgeMs(Math.clamp(retention.getMaxAgeMs(), 0, FOR_EVER))
-                .setMinSnapshots(Math.clamp(retention.getMinSnapshots(), 0, FOR_EVER))
-                .setMaxSnapshots(Math.clamp(retention.getMaxSnapshots(), 0, FOR_EVER))
-                .build();
     }
 
     /** Zero if the property is not set, and otherwise at least one. */

@@ -248,16 +248,19 @@ final class CommitRulesTest {
     @Test
     void aRestoreThatKeepsBeingOvertakenIsRefusedOnlyForNow() {
         table.append(table.data("a"));
-        var catalog = table.memory.catalog();
-        Restore restore = new Restore(catalog.tables(), catalog.pins(), table.ref, 1, _ -> table.head());
+        WatchedCatalog node = new WatchedCatalog(table.memory);
+        node.beforeEach(command -> {
+            if (command.hasLand()) {
+                // Even the restore's pause has lapsed.
+                table.memory.advance(Duration.ofMinutes(1));
+                table.append(table.data("after" + table.head().getSnapshotId()));
+            }
+        });
 
         assertRefused(
                 Failure.UNAVAILABLE,
                 "overtaking",
-                () -> restore.run(List.of(key("restore")), commit -> {
-                    table.append(table.data("after" + commit.getBaseSnapshotId()));
-                    return catalog.commits().commit(table.ref, commit);
-                }));
+                () -> node.catalog.commits().restore(table.ref, 1, List.of(key("restore"))));
     }
 
     @Test

@@ -66,6 +66,16 @@ final class EventsTable {
         this.id = ref.id();
     }
 
+    /** A table that an earlier release made, and gave this history. */
+    static EventsTable ofEarlierRelease(Map<String, String> properties, Consumer<EventsTable> history) {
+        MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
+        return memory.byEarlierRules(() -> {
+            EventsTable table = new EventsTable(memory, properties);
+            history.accept(table);
+            return table;
+        });
+    }
+
     static Map<String, String> keepingLast(int snapshots) {
         return Map.of("history.expire.max-snapshots-to-keep", Integer.toString(snapshots));
     }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.table.proto.Census;
+import io.tallyhouse.catalog.table.proto.Policy;
 import io.tallyhouse.catalog.table.proto.Survey;
+import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
@@ -19,12 +22,17 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.MemoryGroups;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -38,6 +46,7 @@ public final class MemoryCatalog {
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final AtomicLong serials = new AtomicLong();
     private final TableShards shards;
+    private volatile boolean earlierRules;
 
     public MemoryCatalog(Settings settings) {
         this(settings, UnaryOperator.identity());
@@ -46,9 +55,19 @@ public final class MemoryCatalog {
     /** @param storeSeenByCatalog lets a test stall or fail the checks of a commit */
     public MemoryCatalog(Settings settings, UnaryOperator<ObjectStore> storeSeenByCatalog) {
         for (int shard = 1; shard <= SHARDS; shard++) {
-            groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine()));
+            groups.host(shard, new ShardMachine(new Tables(), new HomeMachine()));
         }
         shards = new TableShards(groups, () -> SHARDS, storeSeenByCatalog.apply(store), settings);
+    }
+
+    /** Meanwhile, commands are as an earlier release logged them. */
+    <T> T byEarlierRules(Supplier<T> work) {
+        earlierRules = true;
+        try {
+            return work.get();
+        } finally {
+            earlierRules = false;
+        }
     }
 
     public Catalog catalog() {
@@ -139,5 +158,29 @@ public final class MemoryCatalog {
 
     private long deadline(TableId table) {
         return lifecycle().naming(table).logTimeMs() + 10_000;
+    }
+
+    private final class Tables implements StateMachine {
+        private final TableMachine real = new TableMachine();
+
+        @Override
+        public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+            // Two messages end to end are read as one, and the later one's fields win.
+            ByteString rules = TableCommand.newBuilder()
+                    .setPolicy(Policy.newBuilder().setRules(1))
+                    .build()
+                    .toByteString();
+            return real.apply(earlierRules ? command.concat(rules) : command, position, rows);
+        }
+
+        @Override
+        public ByteString query(ByteString query, LogPosition position, Rows rows) {
+            return real.query(query, position, rows);
+        }
+
+        @Override
+        public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+            real.rebuilt(gap, position, rows);
+        }
     }
 }

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NarrowingTest {
     private final EventsTable table = new EventsTable(Map.of());
@@ -45,6 +47,35 @@ class NarrowingTest {
         table.append(table.data("secret", 2, 777, 777));
         assertThat(bounds()).containsExactly(1L, 777L);
         remove("secret");
+        assertThat(bounds()).containsExactly(1L, 5L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"no metrics, true", "no metrics, false", "only counts, false", "only lower, false", "crossed, true"})
+    void boundsAreShownOnlyWhileEveryLiveFileGivesThem(String flaw, boolean comesFirst) {
+        FileEntry.Builder odd = table.data("odd", 2, 7, 8).toBuilder();
+        switch (flaw) {
+            case "no metrics" -> odd.clearColumns();
+            case "only counts" -> odd.getColumnsBuilder(0).clearLower().clearUpper();
+            case "only lower" -> odd.getColumnsBuilder(0).clearUpper();
+            default ->
+                odd.getColumnsBuilder(0)
+                        .setUpper(table.data("low", 2, 0, 0).getColumns(0).getUpper());
+        }
+        FileEntry.Builder nulls = table.data("nulls").toBuilder();
+        nulls.getColumnsBuilder(0).clearLower().clearUpper().setNullCount(10);
+        List<FileEntry> files = List.of(odd.build(), table.data("sound", 2, 1, 5), nulls.build());
+        (comesFirst ? files : files.reversed()).forEach(table::append);
+
+        for (int hours = 0; hours < 2; hours++) {
+            assertThat(table.catalog.tables().statistics(table.ref).getColumnsList())
+                    .singleElement()
+                    .matches(amount -> !amount.hasLower() && !amount.hasUpper());
+            table.memory.advance(Duration.ofHours(1));
+            table.memory.tidy();
+        }
+        remove("odd");
+        table.memory.tidy();
         assertThat(bounds()).containsExactly(1L, 5L);
     }
 

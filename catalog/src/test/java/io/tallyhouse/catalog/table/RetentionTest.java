@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.RefRetention;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.Retention;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,6 +34,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.SortOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RetentionTest {
@@ -42,6 +46,77 @@ final class RetentionTest {
 
         assertThat(retained(table))
                 .isEqualTo(LongStream.rangeClosed(6 - kept, 5).boxed().toList());
+    }
+
+    @Test
+    void aSnapshotExpiresOnTimeThoughTheOneBeforeItHasJustDone() {
+        EventsTable brief = new EventsTable(Map.of("history.expire.max-snapshot-age-ms", "600000"));
+        brief.append();
+        brief.memory.advance(Duration.ofSeconds(6));
+        brief.append();
+        brief.memory.advance(Duration.ofSeconds(594));
+        for (int second = 0; second < 7; second++) {
+            brief.memory.tidy();
+            brief.memory.advance(Duration.ofSeconds(1));
+        }
+
+        assertThat(brief.head().getFloor()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"count, false", "age, false", "gc, false", "count, true", "age, true", "gc, true"})
+    void retentionOnMainAndDisabledCollectionOverrideTheProperties(String kind, boolean setByEarlierRelease) {
+        Map<String, String> properties = Map.of("history.expire.max-snapshot-age-ms", "1000");
+        RefRetention.Builder main = RefRetention.newBuilder();
+        Consumer<EventsTable> keep = kept -> kept.redefine(next -> {
+            switch (kind) {
+                case "count" ->
+                    next.getViewBuilder()
+                            .putRefRetention(
+                                    "main", main.setMinSnapshotsToKeep(50).build());
+                case "age" ->
+                    next.getViewBuilder()
+                            .putRefRetention(
+                                    "main", main.setMaxSnapshotAgeMs(900_000).build());
+                default -> next.putProperties("gc.enabled", "false");
+            }
+        });
+        EventsTable kept =
+                setByEarlierRelease ? EventsTable.ofEarlierRelease(properties, keep) : new EventsTable(properties);
+        if (!setByEarlierRelease) {
+            keep.accept(kept);
+        }
+        kept.append();
+        kept.append();
+        kept.memory.advance(Duration.ofMinutes(10));
+        kept.collect();
+        assertThat(kept.head().getFloor()).isZero();
+
+        kept.redefine(next -> next.clearView().removeProperties("gc.enabled"));
+        kept.memory.advance(Duration.ofMinutes(1));
+        kept.collect();
+        assertThat(kept.head().getFloor()).isEqualTo(2);
+    }
+
+    @Test
+    void anAgeForTagsIsRefusedUnlessTheTableHasItAlready() {
+        Consumer<Definition.Builder> onTag = next -> next.putTags("week", 1)
+                .getViewBuilder()
+                .putRefRetention(
+                        "week", RefRetention.newBuilder().setMaxRefAgeMs(5).build());
+        Consumer<Definition.Builder> onTable = next -> next.putProperties("history.expire.max-ref-age-ms", "5");
+        for (Consumer<Definition.Builder> age : List.of(onTag, onTable)) {
+            EventsTable fresh = new EventsTable(Map.of());
+            fresh.append();
+            EventsTable.assertRefused(Failure.INVALID, "until it is dropped", () -> fresh.redefine(age));
+
+            EventsTable old = EventsTable.ofEarlierRelease(Map.of(), earlier -> {
+                earlier.append();
+                earlier.redefine(age);
+            });
+            old.redefine(next -> next.putProperties("owner", "ada"));
+            assertThat(old.head().getDefinitionVersion()).isEqualTo(3);
+        }
     }
 
     @Test

@@ -118,16 +118,25 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
         json.writeNumberField("field-id", column.getFieldId());
         json.writeStringField("name", schema.findColumnName(column.getFieldId()));
         // A count that some files did not give would be too low.
-        if (column.getCountedFiles() == dataFiles) {
+        if (column.getCountedFiles() == dataFiles && !isNestedFloat(column.getFieldId(), schema)) {
             json.writeNumberField("null-count", column.getNullCount());
         }
-        if (column.hasLower()) {
+        // Iceberg's Java writer joins a file's UUID bounds as signed, and the sums cannot tell which writer made one.
+        boolean isOrdered = type.typeId() != Type.TypeID.UUID;
+        if (column.hasLower() && isOrdered) {
             TypedValues.writeBound("lower-bound", type, column.getLower(), json);
         }
-        if (column.hasUpper()) {
+        if (column.hasUpper() && isOrdered) {
             TypedValues.writeBound("upper-bound", type, column.getUpper(), json);
         }
         json.writeEndObject();
+    }
+
+    /** Iceberg's Java writer does not count such a value as null where the struct around it is null. */
+    private static boolean isNestedFloat(int fieldId, Schema schema) {
+        Type.TypeID type = schema.findType(fieldId).typeId();
+        return (type == Type.TypeID.FLOAT || type == Type.TypeID.DOUBLE)
+                && schema.asStruct().field(fieldId) == null;
     }
 
     private Tables tables() {

@@ -59,7 +59,7 @@ public record TagRoutes(Backend backend) implements RouteSet {
             if (snapshotId == 0) {
                 throw Failure.INVALID.because("snapshot 0 is the empty table, which cannot be tagged");
             }
-            change(table, next -> next.putTags(name, snapshotId));
+            change(table, next -> withoutAge(next, name).putTags(name, snapshotId));
             return Response.json(describe(name, snapshotId));
         });
     }
@@ -68,9 +68,17 @@ public record TagRoutes(Backend backend) implements RouteSet {
     private Response remove(Request request) {
         String name = request.path("tag");
         return backend.onTable(request, table -> {
-            change(table, next -> next.removeTags(name));
+            change(table, next -> withoutAge(next, name).removeTags(name));
             return Response.noContent();
         });
+    }
+
+    /** An engine's expiry would drop the next tag of that name by the age that this one was given. */
+    private static Definition.Builder withoutAge(Definition.Builder next, String name) {
+        if (!name.equals("main") && next.getView().containsRefRetention(name)) {
+            next.getViewBuilder().removeRefRetention(name);
+        }
+        return next;
     }
 
     private void change(TableRef table, UnaryOperator<Definition.Builder> edit) {

@@ -65,7 +65,8 @@ public final class Compactor {
             InstantSource clock,
             Settings settings,
             MeterRegistry metrics) {
-        this.context = new Job.Context(catalog, store, readers, clock, new Rejects(clock, metrics), metrics);
+        long keyBytes = EqualityMatcher.keyBytes(Math.ceilDiv(3 * settings.get(WorkerSettings.COMPACTION_THREADS), 2));
+        this.context = new Job.Context(catalog, store, readers, clock, new Rejects(clock, metrics), metrics, keyBytes);
         this.catalog = catalog;
         this.tiers = new Tiers(settings.get(WorkerSettings.TARGET_FILE_BYTES), TARGET_ROWS);
         this.lister = new PartitionLister(tiers);

@@ -34,14 +34,19 @@ import org.slf4j.LoggerFactory;
 final class Job {
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
-    /** What outlives a job. */
+    /**
+     * What outlives a job.
+     *
+     * @param keyBytes the heap that one job may fill with the keys of equality deletes
+     */
     record Context(
             Catalog catalog,
             ObjectStore store,
             ReaderProcesses readers,
             InstantSource clock,
             Rejects rejects,
-            MeterRegistry metrics) {}
+            MeterRegistry metrics,
+            long keyBytes) {}
 
     private final Context context;
     private final TableId table;

@@ -39,6 +39,25 @@ class CompactionTest {
     private final TestTable table = warehouse.createTable(KEEP_HEAD_ONLY);
 
     @Test
+    void aTableWhoseTurnsEndTheirWorkersIsOfferedEverMoreSeldom() {
+        table.appendEach(0, 130);
+        int lostTurns = 0;
+        for (int minute = 0; minute < 24 * 60; minute++) {
+            lostTurns += warehouse
+                    .catalog
+                    .upkeep()
+                    .claim(Warehouse.SHARD, Chore.COMPACT_CROWDED, 10, TestWorker.LEASE)
+                    .size();
+            warehouse.advance(TestWorker.LEASE);
+        }
+        assertThat(lostTurns).isBetween(3, 8);
+
+        warehouse.advance(Duration.ofDays(1));
+        warehouse.maintain();
+        assertThat(table.dataFiles()).hasSize(1);
+    }
+
+    @Test
     void mergesSmallFilesUnaskedAndThenRests() {
         table.appendEach(0, 70);
         warehouse.maintain();

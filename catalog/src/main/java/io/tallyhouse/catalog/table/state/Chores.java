@@ -24,6 +24,9 @@ final class Chores {
     private static final long SHORTEST_WAIT_MS = Duration.ofMinutes(10).toMillis();
     private static final long LONGEST_WAIT_MS = Duration.ofMinutes(15).toMillis();
 
+    private static final int LOST_TURNS_BEFORE_RESTING = 2;
+    private static final long LONGEST_REST_MS = Duration.ofHours(12).toMillis();
+
     private Chores() {}
 
     /** The chore stays in its queue, due when the lease ends, so a worker's death loses nothing. */
@@ -34,12 +37,30 @@ final class Chores {
             case SWEEP -> table.row.setSweepDueMs(leaseEndMs);
             case COMPACT, COMPACT_CROWDED ->
                 table.row
-                        .setCompactDueMs(leaseEndMs)
+                        .setCompactDueMs(leaseEndMs + countTurn(table, leaseMs))
                         .setCompacting(true)
                         .clearUncompactedFiles()
                         .clearUncompactedSinceMs();
             case TIDY, UNRECOGNIZED -> throw Failure.INVALID.because("workers cannot claim from queue " + queue);
         }
+    }
+
+    /**
+     * Returns how long to wait if this turn is lost too. A table whose turns end their workers must not visit every node
+     * each minute, and the waits differ so that the tables that shared its turns get away from it.
+     */
+    private static long countTurn(TableEdit table, long leaseMs) {
+        if (!Upgrades.isNewCommand(table)) {
+            return 0;
+        }
+        int lost = table.row.getCompacting() ? table.row.getLostTurns() + 1 : 0;
+        table.row.setLostTurns(lost);
+        if (lost < LOST_TURNS_BEFORE_RESTING) {
+            return 0;
+        }
+        long restMs = (long) Math.min(
+                (double) LONGEST_REST_MS, (double) leaseMs * StrictMath.pow(4, lost - LOST_TURNS_BEFORE_RESTING + 1));
+        return restMs + Math.floorMod(scatter(scatter(table.id.serial()) + table.now.logTimeMs()), restMs + 1);
     }
 
     /** Tables that are gone are left out. */
@@ -78,6 +99,7 @@ final class Chores {
         table.editHead().setCompactedThrough(Math.max(table.head().getCompactedThrough(), through));
         table.row
                 .setCompacting(false)
+                .clearLostTurns()
                 // A turn that ran out of time or was overtaken has left the crowd there.
                 .setCrowded(table.row.getCrowded() && finish.hasAgainMs() && finish.getAgainMs() < FAST_MS)
                 .setCompactDueMs(

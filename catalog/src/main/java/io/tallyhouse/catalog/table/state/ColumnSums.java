@@ -7,6 +7,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.TableStatistics;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ import java.util.Set;
 
 /** A table's statistics by column, as a commit changes them. */
 final class ColumnSums {
+    /** Stands for the columns of files that measured none, so that a column that is first measured later is unbounded. */
+    private static final int UNMEASURED = -1;
+
     private final Map<Integer, ColumnStatistics.Builder> columns = new LinkedHashMap<>();
     private boolean changed;
 
@@ -38,28 +42,69 @@ final class ColumnSums {
         if (file.getKind() != FileKind.DATA) {
             return;
         }
+        changed = true;
+        boolean othersCameFirst = !columns.isEmpty();
         for (ColumnMetrics metrics : file.getColumnsList()) {
-            changed = true;
             ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
             // Replacing a table can give a field id to a column of another type.
             if (column == null || column.getOrder() != metrics.getOrder()) {
                 column = ColumnStatistics.newBuilder()
                         .setFieldId(metrics.getFieldId())
-                        .setOrder(metrics.getOrder());
+                        .setOrder(metrics.getOrder())
+                        .setUnbounded(othersCameFirst);
                 columns.put(metrics.getFieldId(), column);
             }
             count(column, metrics, 1);
-            widen(column, metrics);
+        }
+        widen(file);
+        keepATrace();
+    }
+
+    /** For a data file that has been counted already. */
+    void widen(FileEntry file) {
+        Set<Integer> bounded = new HashSet<>();
+        for (ColumnMetrics metrics : file.getColumnsList()) {
+            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
+            if (column != null && column.getOrder() == metrics.getOrder() && boundsItsValues(metrics, file)) {
+                bounded.add(metrics.getFieldId());
+                widen(column, metrics);
+            }
+        }
+        if (bounded.size() < columns.size() && file.getRecordCount() > 0) {
+            columns.values().stream()
+                    .filter(column -> !bounded.contains(column.getFieldId()))
+                    .forEach(column -> column.setUnbounded(true));
         }
     }
 
-    /** For a file that has been counted already. */
-    void widen(List<ColumnMetrics> file) {
-        for (ColumnMetrics metrics : file) {
-            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
-            if (column != null && column.getOrder() == metrics.getOrder()) {
-                widen(column, metrics);
+    /** By the sums of files that have been counted already. */
+    void widen(List<ColumnStatistics> others) {
+        for (ColumnStatistics other : others) {
+            ColumnStatistics.Builder column = columns.get(other.getFieldId());
+            if (column != null && column.getOrder() == other.getOrder()) {
+                ColumnMetrics.Builder bounds = ColumnMetrics.newBuilder();
+                if (other.hasLower()) {
+                    bounds.setLower(other.getLower());
+                }
+                if (other.hasUpper()) {
+                    bounds.setUpper(other.getUpper());
+                }
+                widen(column.setUnbounded(column.getUnbounded() || other.getUnbounded()), bounds.build());
             }
+        }
+    }
+
+    private static boolean boundsItsValues(ColumnMetrics metrics, FileEntry file) {
+        if (metrics.hasLower() && metrics.hasUpper()) {
+            return Bounds.compare(metrics.getOrder(), metrics.getLower(), metrics.getUpper()) <= 0;
+        }
+        long values = metrics.hasValueCount() ? metrics.getValueCount() : file.getRecordCount();
+        return metrics.getNullCount() + metrics.getNanCount() == values;
+    }
+
+    private void keepATrace() {
+        if (columns.isEmpty()) {
+            columns.put(UNMEASURED, ColumnStatistics.newBuilder().setFieldId(UNMEASURED));
         }
     }
 
@@ -77,7 +122,7 @@ final class ColumnSums {
     }
 
     void clearBounds() {
-        columns.values().forEach(column -> column.clearLower().clearUpper());
+        columns.values().forEach(column -> column.clearLower().clearUpper().clearUnbounded());
     }
 
     void subtract(FileEntry file) {
@@ -94,8 +139,8 @@ final class ColumnSums {
 
     /** An empty list keeps them all. */
     void keepOnly(List<Integer> fieldIds) {
-        if (!fieldIds.isEmpty()) {
-            columns.keySet().retainAll(Set.copyOf(fieldIds));
+        if (!fieldIds.isEmpty() && columns.keySet().retainAll(Set.copyOf(fieldIds))) {
+            keepATrace();
         }
     }
 
@@ -103,6 +148,16 @@ final class ColumnSums {
         List<ColumnStatistics> built = new ArrayList<>(columns.size());
         columns.values().forEach(column -> built.add(column.build()));
         return built;
+    }
+
+    /** With only the bounds that hold every file's values. */
+    List<ColumnStatistics> shown() {
+        return toList().stream()
+                .filter(column -> column.getFieldId() != UNMEASURED)
+                .map(column -> column.getUnbounded()
+                        ? column.toBuilder().clearLower().clearUpper().build()
+                        : column)
+                .toList();
     }
 
     void store(TableEdit table) {

@@ -5,6 +5,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,9 @@ final class DefinitionVersions {
             }
         }
         Definition next = change.getNext();
+        if (Upgrades.isNewCommand(table)) {
+            Retentions.requireNoNewTagAge(table.definition(), next);
+        }
         requirePart(table, change, DefinitionPart.Kind.SCHEMA, next.getCurrentSchemaId());
         requirePart(table, change, DefinitionPart.Kind.SPEC, next.getDefaultSpecId());
         for (long snapshotId : next.getTagsMap().values()) {
@@ -68,10 +72,12 @@ final class DefinitionVersions {
                 .setMetadataVersion(table.head().getMetadataVersion() + 1)
                 .setSchemaId(next.getCurrentSchemaId())
                 .setSpecId(next.getDefaultSpecId());
-        if (version > 0 && !table.row.getRetention().equals(options.getRetention())) {
+        Retention retention =
+                Upgrades.isNewCommand(table) ? Retentions.of(next, options.getRetention()) : options.getRetention();
+        if (version > 0 && !table.row.getRetention().equals(retention)) {
             table.tidySoon();
         }
-        table.row.setRetention(options.getRetention()).setCompactionDisabled(options.getCompactionDisabled());
+        table.row.setRetention(retention).setCompactionDisabled(options.getCompactionDisabled());
     }
 
     /** A time by which every hold that is taken now has ended. */

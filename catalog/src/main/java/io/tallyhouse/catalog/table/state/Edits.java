@@ -26,9 +26,10 @@ final class Edits {
 
     static void requireNoneAfter(TableView table, long snapshotId) {
         requireSnapshot(table, snapshotId);
-        if (table.row.getLastEdit() > snapshotId) {
-            throw Failure.CONFLICT.because("the commit conflicts: snapshot %d edited the table after snapshot %d"
-                    .formatted(table.row.getLastEdit(), snapshotId));
+        long last = Upgrades.isNewCommand(table) ? lastPossible(table) : table.row.getLastEdit();
+        if (last > snapshotId) {
+            throw Failure.CONFLICT.because(
+                    "the commit conflicts: snapshot %d edited the table after snapshot %d".formatted(last, snapshotId));
         }
     }
 
@@ -39,13 +40,19 @@ final class Edits {
      */
     static EditCheck check(TableView table, long afterSnapshot, Optional<FileChoice> read) {
         requireSnapshot(table, afterSnapshot);
-        long last = table.row.getLastEdit();
-        boolean wasLostInRebuild = table.snapshotIds().isSkipped(afterSnapshot);
+        long last = lastPossible(table);
+        boolean isUnknown =
+                table.snapshotIds().isSkipped(afterSnapshot) || afterSnapshot < Upgrades.lastEarlierSnapshot(table);
         return EditCheck.newBuilder()
                 .setThroughSnapshot(Math.max(afterSnapshot, last))
-                .setOverlaps(wasLostInRebuild
+                .setOverlaps(isUnknown
                         || (last > afterSnapshot && (read.isEmpty() || overlap(table, afterSnapshot, read.get()))))
                 .build();
+    }
+
+    /** 0.1.0 kept no note of its edits, and no row says whether it or the next release made a snapshot. */
+    private static long lastPossible(TableView table) {
+        return Math.max(table.row.getLastEdit(), Upgrades.lastEarlierSnapshot(table));
     }
 
     private static boolean overlap(TableView table, long afterSnapshot, FileChoice read) {

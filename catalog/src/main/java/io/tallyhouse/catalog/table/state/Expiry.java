@@ -15,11 +15,14 @@ final class Expiry {
     private static final long DEFAULT_MAX_AGE_MS = Duration.ofDays(7).toMillis();
     private static final long DEFAULT_MAX_SNAPSHOTS = 1000;
 
-    /** A busy table is tidied this many times in a retention period or a key's lifetime, and not at each commit. */
+    /** A busy table is tidied this many times in a key's lifetime, and not at each commit. */
     private static final int BATCHES = 10;
 
     /** A visit costs as much as a dozen snapshots, so a shorter period has fewer batches, and one at least. */
     private static final long SHORTEST_REST_MS = Duration.ofMinutes(1).toMillis();
+
+    /** A snapshot may outlive its age by this much, so that those of a very busy table go several at a time. */
+    private static final long EXPIRY_REST_MS = 2_000;
 
     private Expiry() {}
 
@@ -52,7 +55,11 @@ final class Expiry {
             long replacedAtMs = History.row(table, successor).getTimeMs();
             // Where the count of snapshots is what moves the floor, this one read shows that age will not.
             if (replacedAtMs + retention.getMaxAgeMs() > nowMs) {
-                tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
+                if (Upgrades.isNewCommand(table)) {
+                    table.tidyBy(Math.max(replacedAtMs + retention.getMaxAgeMs(), nowMs + EXPIRY_REST_MS));
+                } else {
+                    tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
+                }
                 return;
             }
             raiseFloor(table, History.newestMatching(table, successor + 1, highest, isOld));

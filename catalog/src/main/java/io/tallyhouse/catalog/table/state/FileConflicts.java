@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one part of a commit's files against the table, and against what was committed since the writer read it. */
@@ -35,6 +36,9 @@ final class FileConflicts {
 
     /** The partitions of position deletes that do not say which data files they name. */
     private final Set<ByteString> blindlyDeleted = new HashSet<>();
+
+    /** The same partitions, of which any file may have had rows carried into new files. */
+    private final Set<PartitionId> whollyRewritten = new HashSet<>();
 
     private int laterChanges;
 
@@ -69,6 +73,10 @@ final class FileConflicts {
             blindlyDeleted.add(
                     ByteString.copyFrom(EntryKeys.partition(EntryKeys.DATA, file.getSpecId(), file.getPartition())
                             .bytes()));
+            if (Upgrades.isNewCommand(table)) {
+                whollyRewritten.add(partitionOf(file));
+                rewritten.computeIfAbsent(partitionOf(file), _ -> new HashSet<>());
+            }
         }
     }
 
@@ -112,13 +120,20 @@ final class FileConflicts {
             rewritten.forEach((partition, paths) -> {
                 all.addAll(paths);
                 if (!partition.getPartition().isEmpty()) {
-                    checkLaterDeletes(partition, paths, true);
+                    checkLaterDeletes(
+                            partition, path -> whollyRewritten.contains(partition) || paths.contains(path), true);
                 }
             });
-            boolean anyUnpartitioned = rewritten.keySet().stream()
-                    .anyMatch(each -> each.getPartition().isEmpty());
-            checkLaterDeletes(PartitionId.getDefaultInstance(), all, anyUnpartitioned);
+            boolean allUnpartitioned = anyUnpartitioned(whollyRewritten);
+            checkLaterDeletes(
+                    PartitionId.getDefaultInstance(),
+                    path -> allUnpartitioned || all.contains(path),
+                    anyUnpartitioned(rewritten.keySet()));
         }
+    }
+
+    private static boolean anyUnpartitioned(Set<PartitionId> partitions) {
+        return partitions.stream().anyMatch(each -> each.getPartition().isEmpty());
     }
 
     private boolean carriesRows() {
@@ -150,7 +165,7 @@ final class FileConflicts {
     }
 
     /** @param samePartition whether position deletes here could name one of the files without saying so */
-    private void checkLaterDeletes(PartitionId partition, Set<String> paths, boolean samePartition) {
+    private void checkLaterDeletes(PartitionId partition, Predicate<String> isRewritten, boolean samePartition) {
         byte[] prefix = EntryKeys.partition(EntryKeys.DELETES, partition.getSpecId(), partition.getPartition())
                 .bytes();
         byte[] from =
@@ -163,7 +178,7 @@ final class FileConflicts {
             } else {
                 lost = deletes.getReferencedPath().isEmpty()
                         ? samePartition
-                        : paths.contains(deletes.getReferencedPath());
+                        : isRewritten.test(deletes.getReferencedPath());
             }
             if (lost) {
                 throw conflict("rows of a file that it rewrites were deleted");

@@ -135,6 +135,9 @@ final class FileListing {
         if (scan.hasFilterSchemaId()) {
             schemaId = scan.getFilterSchemaId();
         } else if (Definitions.isFromBeforeRedefinition(layout(table).definition(), scan.getSnapshotId())) {
+            if (scan.getSnapshotId() != 0 && !History.isReadable(table, scan.getSnapshotId())) {
+                return false;
+            }
             schemaId = History.snapshot(table, scan.getSnapshotId()).getSchemaId();
         }
         if (schemaId == table.head().getSchemaId()) {

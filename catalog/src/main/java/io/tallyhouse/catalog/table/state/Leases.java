@@ -21,6 +21,10 @@ final class Leases {
 
     static Pin take(TableEdit table, TableCommand.TakePin request) {
         table.requireNotDropped();
+        if (request.getReserve() && Upgrades.isNewCommand(table)) {
+            // A replace that is landing may have passed its check of reservations.
+            table.requireNoLanding();
+        }
         long snapshotId =
                 request.hasSnapshotId() ? request.getSnapshotId() : table.head().getSnapshotId();
         History.require(table, snapshotId, false);

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableState;
 
@@ -15,6 +16,10 @@ final class Names {
             throw Failure.CONFLICT.because("a table with this id was already created");
         }
         table.requireNotDropped();
+        if (Upgrades.isNewCommand(table)) {
+            Retentions.requireNoNewTagAge(
+                    Definition.getDefaultInstance(), create.getDefinition().getNext());
+        }
         table.editHead().setIsView(create.getView()).setUpdatedAtMs(table.now.wallTimeMs());
         table.row.setNameDeadlineMs(create.getDeadlineMs());
         DefinitionVersions.write(table, create.getDefinition(), create.getOptions());

@@ -1,7 +1,6 @@
 package io.tallyhouse.catalog.table.state;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -25,9 +24,13 @@ final class Narrowing {
         boolean sameRows = snapshot.getOperation() == Operation.REPLACE
                 && snapshot.getAdded().getRecords() == snapshot.getRemoved().getRecords();
         if (snapshot.getRemoved().getDataFiles() > 0 && !sameRows) {
-            table.row.setBoundsStale(true);
-            table.tidyBy(Math.max(table.now.logTimeMs(), table.row.getNextNarrowingMs()));
+            plan(table);
         }
+    }
+
+    static void plan(TableEdit table) {
+        table.row.setBoundsStale(true);
+        table.tidyBy(Math.max(table.now.logTimeMs(), table.row.getNextNarrowingMs()));
     }
 
     static void step(TableEdit table, StepBudget budget) {
@@ -48,15 +51,10 @@ final class Narrowing {
     static List<ColumnStatistics> shown(TableView table) {
         ColumnSums sums = ColumnSums.withTail(table);
         if (!table.row.getNarrowingKey().isEmpty()) {
-            sums.widen(
-                    table
-                            .require(table.key(RowKind.WIDE_STATISTICS), TableStatistics.parser())
-                            .getColumnsList()
-                            .stream()
-                            .map(Narrowing::boundsOf)
-                            .toList());
+            sums.widen(table.require(table.key(RowKind.WIDE_STATISTICS), TableStatistics.parser())
+                    .getColumnsList());
         }
-        return sums.toList();
+        return sums.shown();
     }
 
     private static void begin(TableEdit table) {
@@ -82,7 +80,7 @@ final class Narrowing {
         rows.stream()
                 .map(row -> Messages.parse(FileEntry.parser(), row.value()))
                 .filter(file -> file.getKind() == FileKind.DATA)
-                .forEach(file -> sums.widen(file.getColumnsList()));
+                .forEach(sums::widen);
         sums.store(table);
         budget.spend(rows.size() * StepBudget.FILE);
         if (rows.size() > limit) {
@@ -91,17 +89,5 @@ final class Narrowing {
             table.row.clearNarrowingKey();
             table.delete(table.key(RowKind.WIDE_STATISTICS));
         }
-    }
-
-    private static ColumnMetrics boundsOf(ColumnStatistics column) {
-        ColumnMetrics.Builder bounds =
-                ColumnMetrics.newBuilder().setFieldId(column.getFieldId()).setOrder(column.getOrder());
-        if (column.hasLower()) {
-            bounds.setLower(column.getLower());
-        }
-        if (column.hasUpper()) {
-            bounds.setUpper(column.getUpper());
-        }
-        return bounds.build();
     }
 }

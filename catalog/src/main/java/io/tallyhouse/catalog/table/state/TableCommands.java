@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table.state;
 
+import io.tallyhouse.catalog.DraftRows;
 import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each command to the class that knows its rules. */
 final class TableCommands {
+    private static final long REST_AFTER_BUG_MS = Duration.ofHours(1).toMillis();
+
     private final TableCommand command;
     private final LogPosition now;
     private final WritableRows rows;
@@ -162,14 +165,24 @@ final class TableCommands {
         for (int next = 0; next < tidy.getTablesCount() && !budget.isSpent(); next++) {
             Target target = tidy.getTables(next);
             reply.addTables(target);
-            ifDue(target, Queue.TIDY, table -> {
-                Tidying.step(table, budget);
-                if (DueQueues.isDue(table.row.getTidyDueMs(), now)) {
-                    reply.addUnfinished(target);
-                }
-            });
+            boolean tidied = DraftRows.wholeOr(
+                    rows, draft -> new TableCommands(command, now, draft).tidy(target, budget, reply), () -> false);
+            if (!tidied) {
+                // A bug that one table meets must not keep the shard's others from their turns.
+                ifDue(target, Queue.TIDY, table -> table.row.setTidyDueMs(now.logTimeMs() + REST_AFTER_BUG_MS));
+            }
         }
         return reply;
+    }
+
+    private boolean tidy(Target target, StepBudget budget, TableReply.Builder reply) {
+        ifDue(target, Queue.TIDY, table -> {
+            Tidying.step(table, budget);
+            if (DueQueues.isDue(table.row.getTidyDueMs(), now)) {
+                reply.addUnfinished(target);
+            }
+        });
+        return true;
     }
 
     private void ifDue(Target target, Queue queue, Consumer<TableEdit> work) {

@@ -24,6 +24,7 @@ final class TableEdit extends TableView {
         super(target, stored, policy, now, rows);
         this.rows = rows;
         this.before = stored;
+        Upgrades.apply(this);
     }
 
     Head.Builder editHead() {

@@ -1,0 +1,33 @@
+package io.tallyhouse.catalog.table.state;
+
+/** Brings a table's row up to this release's rules, with the first command under them that reaches it. */
+final class Upgrades {
+    private static final int RULES = 2;
+
+    private Upgrades() {}
+
+    /** False for a command that an earlier release logged, which must get the outcome that it got then. */
+    static boolean isNewCommand(TableView table) {
+        return table.policy.getRules() >= RULES;
+    }
+
+    static void apply(TableEdit table) {
+        if (isNewCommand(table) && !table.row.hasUpgradedAtSnapshot()) {
+            table.row.setUpgradedAtSnapshot(table.head().getSnapshotId());
+            if (table.row.hasHead() && !table.isDropped()) {
+                table.row.setRetention(Retentions.of(table.definition(), table.row.getRetention()));
+                if (table.head().getTotals().getDataFiles() > 0) {
+                    // Earlier releases did not note which files lack bounds.
+                    Narrowing.plan(table);
+                }
+            }
+        }
+    }
+
+    /** The snapshots up to this one may be an earlier release's. */
+    static long lastEarlierSnapshot(TableView table) {
+        return table.row.hasUpgradedAtSnapshot()
+                ? table.row.getUpgradedAtSnapshot()
+                : table.head().getSnapshotId();
+    }
+}

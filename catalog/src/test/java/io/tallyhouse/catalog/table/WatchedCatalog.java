@@ -1,0 +1,36 @@
+package io.tallyhouse.catalog.table;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.replication.Groups;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Another node's way to the same shards, which lets a test see or overtake each of its commands. */
+final class WatchedCatalog {
+    final Catalog catalog;
+    private Consumer<TableCommand> onCommand = _ -> {};
+    Consumer<TableReply> onReply = _ -> {};
+
+    WatchedCatalog(MemoryCatalog memory) {
+        Groups groups = Reflection.newProxy(Groups.class, (_, method, arguments) -> {
+            if (method.getName().equals("propose")) {
+                onCommand.accept(TableCommand.parseFrom(((ByteString) arguments[1]).substring(1)));
+            }
+            Object result = method.invoke(memory.groups(), arguments);
+            if (result instanceof CompletableFuture<?> reply && !reply.isCompletedExceptionally()) {
+                onReply.accept(TableReply.parseFrom((ByteString) reply.join()));
+            }
+            return result;
+        });
+        catalog = new TableShards(groups, () -> MemoryCatalog.SHARDS, memory.store(), Settings.DEFAULTS).catalog();
+    }
+
+    void beforeEach(Consumer<TableCommand> action) {
+        onCommand = action;
+    }
+}

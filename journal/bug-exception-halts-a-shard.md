@@ -1,0 +1,18 @@
+# An exception in a command halted every replica
+
+**Found by** a review of the code (by a model), when the shared log was built. One such input had been met and fixed.
+
+**Cause.** A command's writes went straight to the rows, so after an exception the only safe thing was to halt. All replicas run the
+same command, and meet it again after a restart.
+
+**Fix.** `DraftRows` holds a command's writes until it returns. If it throws, every replica drops them, logs the error and answers that the outcome is
+unknown, which is never a lie, even for a later step of a large commit. Tidying does this for each table, and lets one that fails rest for an
+hour. What may differ between replicas still halts, since refusing on one would fork it: a failed read, a row that does not parse, an unknown
+command, or an `Error` such as a full heap. An undo log would have been shorter, but costs a read for each write.
+
+A seeded fuzzer sends commits, pins and restores with awkward numbers and texts, between rounds of cleanup. It found no exception. It does not cover the home shard's or the
+query ledger's commands, which have only the guard.
+
+**Cost.** Each write passes through one more sorted map. Not measured.
+
+**Tests.** `ShardMachineTest` for the guard, and `HostileCommandsTest`, which takes `-Dseeds=N` for longer runs.
