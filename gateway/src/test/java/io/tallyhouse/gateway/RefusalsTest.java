@@ -1,11 +1,16 @@
 package io.tallyhouse.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
@@ -41,6 +46,47 @@ class RefusalsTest extends GatewayTestBase {
         commit("k", table.body("append", file, ",'base-snapshot-id':7")).refused(409, "based on snapshot 7");
 
         assertThat(commit("k", table.body("append", file, "")).snapshotId()).isOne();
+    }
+
+    @Test
+    void aCommitThatIsRebuiltInAnotherOrderGetsItsFirstAnswer() {
+        String counts = ",'value-counts':{'keys':[%s],'values':[%s]}";
+        String plain = table.file("b", "");
+        String first = table.body(
+                "append",
+                table.file("a", counts.formatted("1,2", "5,4")) + "," + plain,
+                ",'summary':{'x':'1','y':'2'}");
+        String rebuilt = table.body(
+                "append",
+                plain + "," + table.file("a", counts.formatted("2,1", "4,5")),
+                ",'summary':{'y':'2','x':'1'}");
+        commit("k", first).ok();
+
+        assertThat(commit("k", rebuilt).snapshotId()).isOne();
+        commit("k", rebuilt.replace("4,5", "5,4")).refused(400, "different request");
+    }
+
+    @Test
+    void aCommitThatLandedBeforeTheUpgradeGetsItsFirstAnswer() {
+        String body = table.body("append", "", "");
+        // How 0.2.0 spelled this body for its hash.
+        String spelled = "{10\"table-uuid36\"%s9\"operation6\"append9\"add-files[]}".formatted(table.id());
+        RequestKey.Builder key = RequestKey.newBuilder()
+                .setKey("k")
+                .setFingerprint(Hashing.farmHashFingerprint64()
+                        .hashString(spelled, UTF_8)
+                        .asLong());
+        gateway.backend()
+                .catalog()
+                .commits()
+                .commit(
+                        TableRef.byId(table.id()),
+                        Commit.newBuilder()
+                                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                                .addKeys(key)
+                                .build());
+
+        assertThat(commit("k", body).snapshotId()).isOne();
     }
 
     @Test

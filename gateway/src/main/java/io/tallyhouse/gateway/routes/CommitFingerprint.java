@@ -20,8 +20,17 @@ final class CommitFingerprint {
     private CommitFingerprint() {}
 
     static long of(Fields body) {
+        return inOrder(CanonicalCommit.of(body.object()));
+    }
+
+    /** The fingerprint under which releases up to 0.2.0 kept this commit's key. */
+    static long former(Fields body) {
+        return inOrder(body.object());
+    }
+
+    private static long inOrder(JsonNode body) {
         CommitFingerprint fingerprint = new CommitFingerprint();
-        fingerprint.add(body.object(), false);
+        fingerprint.add(body, false);
         return fingerprint.fold();
     }
 

@@ -61,13 +61,32 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
         return tables().cachedLayout(id)
                 .map(layout -> land(posted, layout, MAX_LAYOUT_CHANGES, steps))
                 .orElseGet(() -> steps.begin(() -> land(posted, tables().layout(id, 0), MAX_LAYOUT_CHANGES, steps)))
-                .exceptionallyCompose(problem -> steps.run(
-                        true,
-                        () -> backend.catalog()
-                                .commits()
-                                .firstAnswerOrRefuse(posted.table(), posted.keys(), Steps.refusal(problem))))
+                .exceptionallyCompose(problem -> steps.run(true, () -> settle(posted, Steps.refusal(problem))))
                 .handle((result, problem) -> node.namingLeader(
                         id, problem == null ? landed(result) : Response.error(Steps.refusal(problem))));
+    }
+
+    private CommitResult settle(Posted posted, RequestException refusal) {
+        Optional<CommitResult> earlier =
+                refusal.failure() == Failure.INVALID ? answerBeforeUpgrade(posted) : Optional.empty();
+        return earlier.orElseGet(
+                () -> backend.catalog().commits().firstAnswerOrRefuse(posted.table(), posted.keys(), refusal));
+    }
+
+    private Optional<CommitResult> answerBeforeUpgrade(Posted posted) {
+        List<RequestKey> keys = posted.keys().stream()
+                .map(key -> key.toBuilder()
+                        .setFingerprint(CommitFingerprint.former(posted.body()))
+                        .build())
+                .toList();
+        try {
+            return backend.catalog().commits().firstAnswer(posted.table().id(), keys);
+        } catch (RequestException failed) {
+            if (!failed.failure().settlesKey()) {
+                throw failed;
+            }
+            return Optional.empty();
+        }
     }
 
     /** The shard refuses files that were read with an old schema, so a stale layout costs only another attempt. */
