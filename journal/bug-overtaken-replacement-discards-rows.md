@@ -22,3 +22,9 @@ Speed was not measured.
 
 ## The test
 `StockClientIT#aReplacementThatNewRowsOvertookIsRefusedAndLosesNothing`. Three tests that had appends overtake a replacement now have rewrites do so.
+Seven tests of Iceberg's compatibility kit expect the old behaviour, and the manual now lists them.
+
+## A replacement that keeps its columns
+An independent tester (a model), checking a record of clients' requests, raced two replacements and got one's columns with the other's rows. Iceberg's builder sends no
+`set-current-schema` if the columns are those that it loaded, and a replacement asserts no schema. The rule above refuses it only if the winner made a snapshot. So a replacement
+that sets no schema now also gets 409 unless its snapshot names the current one. `StockClientIT#aReplacementThatKeepsTheColumnsIsRefusedOnceAnotherHasChangedThem` shows it.

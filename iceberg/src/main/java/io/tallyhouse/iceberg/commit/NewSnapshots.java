@@ -19,6 +19,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddSnapshot;
 import org.apache.iceberg.MetadataUpdate.RemoveSnapshotRef;
+import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
 import org.apache.iceberg.MetadataUpdate.SetSnapshotRef;
 import org.apache.iceberg.SnapshotRef;
 
@@ -66,6 +67,7 @@ final class NewSnapshots {
                     "Requirement failed: branch main has changed: rows were committed while the replacement was being written");
         }
         checkLine(before);
+        checkSchema(request);
     }
 
     boolean isEmpty() {
@@ -145,6 +147,20 @@ final class NewSnapshots {
         return draft.setOperation(Operation.OVERWRITE)
                 .setView(SnapshotView.newBuilder().setReplacesTable(true))
                 .build();
+    }
+
+    /** A replacement that keeps the columns which it loaded neither sets nor asserts them. Only its snapshot names them. */
+    private void checkSchema(CommitRequest request) {
+        if (added.isEmpty() || request.createsTable() || request.assertsMain() || request.has(SetCurrentSchema.class)) {
+            return;
+        }
+        Integer schemaId = added.getLast().schemaId();
+        if (added.getFirst().parentId() == null
+                && schemaId != null
+                && schemaId != listing.definition().getCurrentSchemaId()) {
+            throw Failure.CONFLICT.because(
+                    "Requirement failed: current schema changed while the replacement was being written");
+        }
     }
 
     private void checkLine(Optional<Long> head) {
