@@ -14,6 +14,7 @@ final class QueuedPass implements Pass {
 
     private final @Nullable Account account;
     private final Work work;
+    private final boolean runsLong;
     private final LongSupplier nanoTime;
     private final @Nullable FairQueue cores;
     private final FairQueue queue;
@@ -29,6 +30,7 @@ final class QueuedPass implements Pass {
     QueuedPass(int caller, @Nullable Account account, Work work, long bytes, Queues queues, LongSupplier nanoTime) {
         this.account = account;
         this.work = work;
+        this.runsLong = work.runsLong(bytes);
         this.nanoTime = nanoTime;
         this.cores = work.onlyWaits() ? null : queues.cores();
         this.atCores = new Turn(caller, work.weight(bytes), work == Work.COMMIT);
@@ -52,7 +54,7 @@ final class QueuedPass implements Pass {
 
     @Override
     public boolean runsLong() {
-        return work.runsLong();
+        return runsLong;
     }
 
     @Override

@@ -49,6 +49,11 @@ public enum Work {
         return limit == Limit.READS || this == RESULT;
     }
 
+    /** Whether it makes a change whose reply may hold a table's whole definition. */
+    public boolean changesAndReplies() {
+        return this == ENGINE_COMMIT || this == DDL || this == PIN;
+    }
+
     Work sized(long requestBytes) {
         return this == COMMIT && requestBytes > SMALL_COMMIT_BYTES ? LARGE_COMMIT : this;
     }
@@ -58,8 +63,10 @@ public enum Work {
         return this == INGEST || this == QUERY || this == QUERY_STATE;
     }
 
-    boolean runsLong() {
-        return this == LISTING || limit == Limit.LARGE_COMMITS;
+    boolean runsLong(long requestBytes) {
+        return this == LISTING
+                || limit == Limit.LARGE_COMMITS
+                || (changesAndReplies() && requestBytes > SMALL_COMMIT_BYTES);
     }
 
     Limit limit() {

@@ -1,10 +1,12 @@
 package io.tallyhouse.gateway;
 
+import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -23,9 +26,27 @@ class ConnectionTest {
     private static final String HEALTH = "GET /health HTTP/1.1\r\n\r\n";
     private static final String LAST = "GET /health HTTP/1.1\r\nConnection: close\r\n\r\n";
 
+    private static final int LONG_REPLY_BYTES = 16 << 20;
+
+    private final AtomicInteger itemsWritten = new AtomicInteger();
     private final CompletableFuture<Void> gate = new CompletableFuture<>();
     private final RouteSet probes = routes -> {
         routes.tenant(POST, "/echo", request -> Response.of(200, "text/plain", request.body()));
+        routes.tenant(POST, "/long-reply", _ -> Response.of(200, "text/plain", new byte[LONG_REPLY_BYTES]));
+        routes.tenant(
+                GET,
+                "/endless",
+                _ -> Response.streamed(json -> {
+                    json.writeStartArray();
+                    for (int item = 0; item < LONG_REPLY_BYTES; item++) {
+                        json.writeTree(Json.object().put("item", itemsWritten.incrementAndGet()));
+                    }
+                }));
+        routes.tenant(
+                POST,
+                "/thread",
+                _ -> Response.of(
+                        200, "text/plain", Thread.currentThread().getName().getBytes(UTF_8)));
         routes.tenant(POST, "/bug", _ -> {
             throw new IllegalStateException("an internal detail");
         });
@@ -140,6 +161,55 @@ class ConnectionTest {
         }
         gate.complete(null);
         awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void unreadRepliesToChangesTakeNoMoreThanTheirTenantsShare() throws IOException {
+        gateway.close();
+        start(Map.of("http.max-body-bytes", "100000", "http.buffer-bytes", Integer.toString(3 * LONG_REPLY_BYTES)));
+        TestTenant other = gateway.tenant("other");
+        String request = post("/long-reply", acme, "");
+        try (Socket first = open(request)) {
+            assertThat(status(first)).isEqualTo(200);
+            try (Socket second = open(request);
+                    Socket third = open(request)) {
+                assertThat(List.of(status(second), status(third))).contains(500).isSubsetOf(429, 500);
+                assertThat(statuses(exchange(post("/echo", other, "hi") + LAST)))
+                        .containsExactly(200, 200);
+            }
+        }
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void aChangeIsRefusedBeforeItIsMadeIfItsTenantIsNearlyFull() throws IOException {
+        gateway.close();
+        start(Map.of(
+                "http.max-body-bytes",
+                "100000",
+                "http.buffer-bytes",
+                Integer.toString(2 * LONG_REPLY_BYTES + 1_000_000)));
+        String request = post("/long-reply", acme, "");
+        try (Socket unread = open(request)) {
+            assertThat(status(unread)).isEqualTo(200);
+            try (Socket next = open(request)) {
+                assertThat(status(next)).isEqualTo(429);
+            }
+        }
+    }
+
+    @Test
+    void aReplyIsGivenUpAsSoonAsItOutgrowsItsTenantsShare() throws IOException {
+        String replies = exchange(head("/endless", acme, "Content-Length: 0").replace("POST", "GET") + LAST);
+
+        assertThat(statuses(replies)).containsExactly(413, 200);
+        assertThat(itemsWritten).hasValueLessThan(100_000);
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void aLongChangeOfDefinitionKeepsNoVirtualThreadBusy() throws IOException {
+        assertThat(exchange(post("/thread", acme, "x".repeat(90_000)) + LAST)).contains("long-request");
     }
 
     @Test

@@ -8,7 +8,9 @@ public final class IcebergSettings {
     public static final Setting<Long> CACHE_BYTES = Setting.bytes(
             "iceberg.cache-bytes", 256L << 20, "Memory for encoded history, schemas, manifest lists and scan plans");
     public static final Setting<Long> IMPORT_BYTES = Setting.bytes(
-            "iceberg.import-bytes", 256L << 20, "Memory for reading engines' commits; it limits the size of one");
+            "iceberg.import-bytes",
+            256L << 20,
+            "A tenant's memory for reading engines' commits; it limits the size of one");
     public static final Setting<Integer> LISTED_SNAPSHOTS = Setting.count(
             "iceberg.max-listed-snapshots", 50_000, "The most snapshots that a load shows; older ones look expired");
 

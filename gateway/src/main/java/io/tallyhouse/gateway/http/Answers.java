@@ -8,6 +8,7 @@ import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Scheduling;
+import io.tallyhouse.model.SharedBudget;
 import io.tallyhouse.model.Steps;
 import java.time.Duration;
 import java.util.Map;
@@ -18,8 +19,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -34,7 +33,7 @@ final class Answers {
     /** Parsing this much holds a network thread's other connections for a fraction of a millisecond. */
     private static final int MAX_THREADLESS_BYTES = 16 << 10;
 
-    private static final int MAX_LONG_THREADS = 64;
+    private static final int LONG_THREADS_PER_TENANT = 96;
     private static final Duration DRAIN = Duration.ofSeconds(2);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
@@ -46,16 +45,11 @@ final class Answers {
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("request").factory());
     /** Long work on a virtual thread would keep a carrier, and a core, from requests that are in a hurry. */
-    private final ExecutorService longThreads = new ThreadPoolExecutor(
-            0,
-            MAX_LONG_THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new SynchronousQueue<>(),
-            Scheduling.PATIENT.threads(
-                    Thread.ofPlatform().name("long-request-", 1).daemon().factory()),
-            (overflow, _) -> threads.execute(overflow));
+    private final ExecutorService longThreads = Executors.newCachedThreadPool(Scheduling.PATIENT.threads(
+            Thread.ofPlatform().name("long-request-", 1).daemon().factory()));
 
+    private final SharedBudget longRequests =
+            SharedBudget.withShare(LONG_THREADS_PER_TENANT, "too many long requests are in progress");
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger unanswered = new AtomicInteger();
 
@@ -124,7 +118,20 @@ final class Answers {
 
     private void onThread(Exchange exchange, Executor network, Consumer<Response> done) {
         try {
-            (exchange.pass().runsLong() ? longThreads : threads).execute(() -> done.accept(answerInTurn(exchange)));
+            if (exchange.pass().runsLong()) {
+                longRequests.take(exchange.caller(), 1);
+                longThreads.execute(() -> {
+                    try {
+                        done.accept(answerInTurn(exchange));
+                    } finally {
+                        longRequests.giveBack(exchange.caller(), 1);
+                    }
+                });
+            } else {
+                threads.execute(() -> done.accept(answerInTurn(exchange)));
+            }
+        } catch (RequestException full) {
+            network.execute(() -> done.accept(finish(exchange, Response.error(full))));
         } catch (RejectedExecutionException stopped) {
             network.execute(() -> done.accept(Response.error(stopping())));
         }
@@ -137,7 +144,9 @@ final class Answers {
     private Response answer(Exchange exchange) {
         try {
             exchange.confirmCaller();
-            return exchange.route().handler().handle(exchange.request());
+            exchange.requireRoomForReply();
+            return ScopedValue.where(Response.PROGRESS, exchange::draftReply)
+                    .call(() -> exchange.route().handler().handle(exchange.request()));
         } catch (RuntimeException | Error problem) {
             return failure(exchange, problem);
         }

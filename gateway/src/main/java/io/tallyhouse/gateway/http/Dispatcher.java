@@ -14,6 +14,7 @@ import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.SharedBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a request by its head, before any of its body is kept. */
@@ -25,7 +26,7 @@ public final class Dispatcher {
     private final Guard guard;
     private final Admission admission;
     private final long maxBodyBytes;
-    private final MemoryBudget budget;
+    private final SharedBudget budget;
     private final MeterRegistry metrics;
     private final Answers answers;
 
@@ -43,10 +44,10 @@ public final class Dispatcher {
         this.guard = guard;
         this.admission = admission;
         this.maxBodyBytes = maxBodyBytes;
-        this.budget = new MemoryBudget(bufferBytes);
+        this.budget = new SharedBudget(bufferBytes, bufferBytes / 2, "too many requests are in progress");
         this.metrics = metrics;
         this.answers = new Answers(metrics);
-        metrics.gauge("tallyhouse.http.buffered.bytes", budget, MemoryBudget::usedBytes);
+        metrics.gauge("tallyhouse.http.buffered.bytes", budget, SharedBudget::used);
     }
 
     /** Runs on a network thread, so it must not block. */

@@ -11,6 +11,8 @@ import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.SharedBudget;
 import io.tallyhouse.model.access.Permit;
 import java.util.Arrays;
 import java.util.Map;
@@ -26,6 +28,8 @@ final class Exchange {
     /** A thread's stack, the headers and a small response. */
     private static final int OVERHEAD_BYTES = 16 << 10;
 
+    private static final int HELD_PER_SLACK = 4;
+
     private final long startNanos = System.nanoTime();
     private final HttpRequest head;
     private final Route route;
@@ -33,10 +37,11 @@ final class Exchange {
     private final @Nullable Client client;
     private final @Nullable Permit permit;
     private final long maxBodyBytes;
-    private final MemoryBudget budget;
+    private final SharedBudget budget;
     private final Body body = new Body();
     private long holdNanos;
     private long chargedBytes;
+    private long draftBytes;
     private Pass pass = Pass.FREE;
 
     Exchange(
@@ -45,7 +50,7 @@ final class Exchange {
             Map<String, String> encodedPath,
             @Nullable SignedIn caller,
             long maxBodyBytes,
-            MemoryBudget budget) {
+            SharedBudget budget) {
         this.head = head;
         this.route = route;
         this.encodedPath = encodedPath;
@@ -118,14 +123,46 @@ final class Exchange {
         return holdNanos;
     }
 
-    /** A reply counts until the client has taken it. One to a read is refused if there is no room. */
-    void holdReply(long replyBytes) {
-        long bytes = Math.min(replyBytes - OVERHEAD_BYTES, budget.shareBytes() - chargedBytes);
+    /** A change cannot be refused once it is made, so one whose reply may be long is refused while its caller is nearly full. */
+    void requireRoomForReply() {
+        long slackBytes =
+                route.work().changesAndReplies() ? (budget.usedBy(caller()) - chargedBytes) / HELD_PER_SLACK : 0;
+        if (slackBytes > 0) {
+            budget.take(caller(), slackBytes);
+            budget.giveBack(caller(), slackBytes);
+        }
+    }
+
+    /** A read's reply counts while it is being written, and twice, since it is copied at the end. */
+    void draftReply(long writtenBytes) {
+        long bytes = 2 * (writtenBytes - OVERHEAD_BYTES) - draftBytes;
         if (bytes > 0 && route.work().onlyReads()) {
+            if (chargedBytes + bytes > budget.share()) {
+                throw Failure.TOO_LARGE.because("the reply is too large to make at once: ask for less with pageSize");
+            }
             charge(bytes);
-        } else if (bytes > 0) {
-            budget.force(caller(), bytes);
+            draftBytes += bytes;
+        }
+    }
+
+    /** A reply counts until the client has taken it. If there is no room, a failure takes its place. */
+    void holdReply(long replyBytes) {
+        long otherBytes = chargedBytes - draftBytes;
+        // The parsed body is garbage by now, so the reply takes its place.
+        long beyondBytes = replyBytes + body.size() - otherBytes;
+        long bytes = Math.clamp(beyondBytes, 0, budget.share() - otherBytes) - draftBytes;
+        draftBytes = 0;
+        if (bytes <= 0) {
+            budget.giveBack(caller(), -bytes);
             chargedBytes += bytes;
+            return;
+        }
+        try {
+            charge(bytes);
+        } catch (RequestException full) {
+            throw route.work().onlyReads()
+                    ? full
+                    : Failure.UNKNOWN.because("the change was made, but its reply was dropped: " + full.getMessage());
         }
     }
 
@@ -153,7 +190,7 @@ final class Exchange {
     }
 
     private void charge(long bytes) {
-        if (chargedBytes + bytes > budget.shareBytes()) {
+        if (chargedBytes + bytes > budget.share()) {
             throw Failure.TOO_LARGE.because("the request body is too large: it has too many values to parse at once");
         }
         budget.take(caller(), bytes);
@@ -161,7 +198,7 @@ final class Exchange {
     }
 
     /** Tenants' ids count from one. The operator and all strangers each count as one more caller. */
-    private int caller() {
+    int caller() {
         if (client != null) {
             return client.tenant().id();
         }

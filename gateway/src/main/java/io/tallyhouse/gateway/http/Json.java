@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,9 +14,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhouse.model.Failure;
-import java.io.ByteArrayOutputStream;
+import io.tallyhouse.model.RequestException;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
 
 /** Reads untrusted JSON within fixed limits, and writes replies. */
 public final class Json {
@@ -70,11 +74,23 @@ public final class Json {
     }
 
     public static byte[] write(Writer writer) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(128);
-        try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
+        return write(writer, _ -> {});
+    }
+
+    /** @param progress is told the length before the text grows to it */
+    static byte[] write(Writer writer, LongConsumer progress) {
+        ByteArrayBuilder bytes = new ByteArrayBuilder(128);
+        OutputStream reporting = new FilterOutputStream(bytes) {
+            @Override
+            public void write(byte[] more, int offset, int length) {
+                progress.accept((long) bytes.size() + length);
+                bytes.write(more, offset, length);
+            }
+        };
+        try (JsonGenerator json = MAPPER.createGenerator(reporting)) {
             writer.writeTo(json);
         } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
+            throw problem.getCause() instanceof RequestException refusal ? refusal : new UncheckedIOException(problem);
         }
         return bytes.toByteArray();
     }

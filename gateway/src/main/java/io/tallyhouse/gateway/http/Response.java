@@ -12,10 +12,14 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.tallyhouse.admission.OverLimit;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.util.function.LongConsumer;
 
 /** A handler's answer. */
 public final class Response {
     private static final int MAX_MESSAGE_CHARS = 2000;
+
+    /** Hears how many bytes of this thread's reply have been written, and may refuse it. */
+    static final ScopedValue<LongConsumer> PROGRESS = ScopedValue.newInstance();
 
     private final FullHttpResponse message;
     private String cause = "";
@@ -43,7 +47,7 @@ public final class Response {
 
     /** Encodes a reply without building its tree. */
     public static Response streamed(Json.Writer writer) {
-        return json(Json.write(writer));
+        return json(Json.write(writer, PROGRESS.orElse(_ -> {})));
     }
 
     public static Response noContent() {

@@ -3,13 +3,22 @@ package io.tallyhouse.gateway.iceberg;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableName;
+import java.util.Locale;
+import java.util.Set;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Parses the bodies that tables and views share. */
 final class Bodies {
+    /** Iceberg's builders compare each of these with all the earlier ones. */
+    private static final Set<String> COMPARED_UPDATES =
+            Set.of("add-schema", "set-current-schema", "add-spec", "add-sort-order", "add-view-version");
+
+    private static final int MAX_COMPARED_UPDATES = 1000;
+
     private Bodies() {}
 
     static ObjectNode creation(Request request) {
@@ -27,6 +36,16 @@ final class Bodies {
 
     static UpdateTableRequest update(Request request) {
         ObjectNode body = request.json();
+        long compared = body.path("updates")
+                .valueStream()
+                .filter(update ->
+                        COMPARED_UPDATES.contains(update.path("action").asText().toLowerCase(Locale.ROOT)))
+                .count();
+        if (compared > MAX_COMPARED_UPDATES) {
+            throw Failure.TOO_LARGE.because(
+                    "a commit has at most %d changes of schema, partition spec, sort order or view version"
+                            .formatted(MAX_COMPARED_UPDATES));
+        }
         body.path("updates").forEach(update -> SchemaShape.check(update.path("schema")));
         return Request.validated("commit", () -> {
             Preconditions.checkArgument(body.has("updates"), "it has no updates");

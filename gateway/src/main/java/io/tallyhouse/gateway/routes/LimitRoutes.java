@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
 import io.tallyhouse.admission.Accounts;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.admission.Usage;
@@ -78,7 +79,7 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
     private Response usageOfAll(Request request) {
         Paging.Reply<Tenant> page =
                 paging.byPrefix(request, "usage", Tenant::name, backend.home().tenants()::listWithIds);
-        List<Tenant> heard = page.items().stream()
+        List<Tenant> heard = Streams.stream(page.items())
                 .filter(tenant -> accounts().has(tenant.id()))
                 .toList();
         return new Paging.Reply<>(heard, page.nextToken())

@@ -3,6 +3,8 @@ package io.tallyhouse.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.AbstractSequentialIterator;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
@@ -12,24 +14,21 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Iceberg's paging. A token is signed for one tenant and one listing, so it is worth nothing anywhere else. */
 public final class Paging {
     private static final int SIGNATURE_BYTES = 16;
-    /** Bounds the memory of a listing that is asked for in one piece. */
-    private static final int MAX_UNPAGED_ITEMS = 500_000;
 
     private final HashFunction signer;
 
     /** The items of one reply, and its {@code next-page-token}. */
-    record Reply<T>(List<T> items, Optional<String> nextToken) {
+    record Reply<T>(Iterable<T> items, Optional<String> nextToken) {
         Response respond(String field, Function<T, JsonNode> encoder) {
             return Response.streamed(json -> {
                 json.writeStartObject();
@@ -80,15 +79,16 @@ public final class Paging {
         if (request.query("pageToken").isPresent() || request.query("pageSize").isPresent()) {
             return new Reply<>(page.items(), page.resumeAfter().map(name -> token(scope, name.getBytes(UTF_8))));
         }
-        List<T> all = new ArrayList<>(page.items());
-        while (page.resumeAfter().isPresent()) {
-            if (all.size() >= MAX_UNPAGED_ITEMS) {
-                throw Failure.TOO_LARGE.because("over " + MAX_UNPAGED_ITEMS + " names: list them with pageToken");
+        // Each page is fetched as the reply reaches it, so only the reply's text is held, and that is charged.
+        Iterable<Page<T>> pages = () -> new AbstractSequentialIterator<>(page) {
+            @Override
+            protected @Nullable Page<T> computeNext(Page<T> last) {
+                return last.resumeAfter()
+                        .map(name -> source.apply(name, Page.MAX_ITEMS))
+                        .orElse(null);
             }
-            page = source.apply(page.resumeAfter().get(), Page.MAX_ITEMS);
-            all.addAll(page.items());
-        }
-        return new Reply<>(all, Optional.empty());
+        };
+        return new Reply<>(Iterables.concat(Iterables.transform(pages, Page::items)), Optional.empty());
     }
 
     /** Like {@link #byName}, but keeps to the request's {@code name-prefix}. */

@@ -2,36 +2,45 @@ package io.tallyhouse.iceberg.commit;
 
 import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.model.Failure;
-import java.util.concurrent.atomic.AtomicLong;
+import io.tallyhouse.model.SharedBudget;
 
 /** Shares a node's memory for reading engines' commits. A small commit needs none of it, so it is never kept waiting. */
 public final class ImportMemory {
     private static final long FREE_BYTES = 1 << 20;
 
     private final long limitBytes;
-    private final AtomicLong sharedBytes = new AtomicLong();
+    private final SharedBudget budget;
 
+    /** @param limitBytes for one commit, and for all of one tenant's */
     public ImportMemory(long limitBytes) {
         this.limitBytes = limitBytes;
+        this.budget = SharedBudget.withShare(limitBytes, "this node is reading other large commits");
     }
 
     /** What one commit holds. */
     final class Share implements AutoCloseable {
+        private final int tenant;
         private long heldBytes;
 
+        Share(int tenant) {
+            this.tenant = tenant;
+        }
+
         void take(long bytes) {
-            long total = move(bytes);
-            if (heldBytes > limitBytes) {
+            if (heldBytes + bytes > limitBytes) {
                 throw Failure.TOO_LARGE.because("the commit changes too many files to read in %d MB (%s); split it"
                         .formatted(limitBytes >> 20, IcebergSettings.IMPORT_BYTES.key()));
             }
-            if (heldBytes > FREE_BYTES && total > limitBytes) {
-                throw Failure.UNAVAILABLE.because("this node is reading other large commits");
+            long charged = charged(heldBytes + bytes) - charged(heldBytes);
+            if (charged > 0) {
+                budget.take(tenant, charged);
             }
+            heldBytes += bytes;
         }
 
         void release(long bytes) {
-            move(-bytes);
+            budget.giveBack(tenant, charged(heldBytes) - charged(heldBytes - bytes));
+            heldBytes -= bytes;
         }
 
         @Override
@@ -39,10 +48,8 @@ public final class ImportMemory {
             release(heldBytes);
         }
 
-        private long move(long bytes) {
-            long sharedBefore = Math.max(0, heldBytes - FREE_BYTES);
-            heldBytes += bytes;
-            return sharedBytes.addAndGet(Math.max(0, heldBytes - FREE_BYTES) - sharedBefore);
+        private static long charged(long bytes) {
+            return Math.max(0, bytes - FREE_BYTES);
         }
     }
 }

@@ -83,7 +83,7 @@ public final class TableCommitter {
                 .orElseGet(() -> catalog.tables().describe(table));
         for (int attempt = 1; ; attempt++) {
             boolean isProposed = false;
-            try (ImportMemory.Share share = memory.new Share()) {
+            try (ImportMemory.Share share = memory.new Share(table.id().tenant())) {
                 Listing head = listings.of(table.id(), now);
                 Translation.Result result = translate(head, now, request, share);
                 isProposed = true;

@@ -101,12 +101,14 @@ class UntrustedAvroTest {
 
     @Test
     void largeCommitsShareTheMemoryAndSmallOnesNeedNone() {
-        try (ImportMemory.Share first = memory.new Share();
-                ImportMemory.Share second = memory.new Share();
-                ImportMemory.Share small = memory.new Share()) {
+        try (ImportMemory.Share first = memory.new Share(1);
+                ImportMemory.Share second = memory.new Share(1);
+                ImportMemory.Share otherTenants = memory.new Share(2);
+                ImportMemory.Share small = memory.new Share(1)) {
             first.take(LIMIT_BYTES);
             assertThatThrownBy(() -> second.take(LIMIT_BYTES / 2)).hasMessageContaining("other large commits");
             small.take(100_000);
+            otherTenants.take(LIMIT_BYTES / 4);
         }
     }
 
@@ -118,7 +120,7 @@ class UntrustedAvroTest {
 
     private List<String> read(byte[] file) {
         List<String> records = new ArrayList<>();
-        try (ImportMemory.Share share = memory.new Share()) {
+        try (ImportMemory.Share share = memory.new Share(1)) {
             new UntrustedAvro(share).forEachPiece(new InMemoryInputFile(file), piece -> {
                 try (DataFileStream<Object> in = new DataFileStream<>(piece.newStream(), new GenericDatumReader<>())) {
                     in.forEach(record -> records.add(String.valueOf(record)));

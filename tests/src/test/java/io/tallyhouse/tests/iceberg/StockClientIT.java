@@ -17,6 +17,7 @@ import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.Table;
@@ -200,6 +202,18 @@ class StockClientIT {
     }
 
     @Test
+    void aReplacementThatKeepsTheColumnsIsRefusedOnceAnotherHasChangedThem() {
+        catalog.createTable(name("events"), Events.SCHEMA);
+        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
+        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
+        Schema other = new Schema(NestedField.optional(1, "region", Types.StringType.get()));
+        catalog.buildTable(name("events"), other).replaceTransaction().commitTransaction();
+
+        assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(catalog.loadTable(name("events")).currentSnapshot()).isNull();
+    }
+
+    @Test
     void anOvertakenReplacementThatKeepsAFileIsRefusedAndLosesNothing() throws Exception {
         Table table = catalog.createTable(name("events"), Events.SCHEMA);
         DataFile kept = write(table, 1);
@@ -242,6 +256,16 @@ class StockClientIT {
 
         assertThat(post("namespaces/app/tables/events", body).statusCode()).isEqualTo(409);
         assertThat(Events.readIds(nativeTable)).containsExactly(1L);
+    }
+
+    @Test
+    void aCommitOfMoreSchemasThanCanBeComparedQuicklyIsRefused() throws Exception {
+        catalog.createTable(name("events"), Events.SCHEMA);
+        String update = "{\"action\":\"add-schema\",\"schema\":" + SchemaParser.toJson(Events.SCHEMA) + "}";
+        String body =
+                "{\"requirements\":[],\"updates\":[%s]}".formatted(String.join(",", Collections.nCopies(1001, update)));
+
+        assertThat(post("namespaces/app/tables/events", body).statusCode()).isEqualTo(413);
     }
 
     @Test

@@ -1,16 +1,15 @@
-package io.tallyhouse.gateway.http;
+package io.tallyhouse.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.RequestException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class MemoryBudgetTest {
+class SharedBudgetTest {
     private static final long TOTAL_BYTES = 512 << 20;
     private static final long PIECE_BYTES = 16 << 10;
 
-    private final MemoryBudget budget = new MemoryBudget(TOTAL_BYTES);
+    private final SharedBudget budget = new SharedBudget(TOTAL_BYTES, TOTAL_BYTES / 2, "full");
 
     @ParameterizedTest
     @CsvSource({"1, 150000000", "4, 30000000", "300, 400000"})
@@ -19,7 +18,7 @@ class MemoryBudgetTest {
             tryTake((int) (piece % heavy), PIECE_BYTES);
         }
 
-        assertThat(budget.usedBytes()).isBetween(TOTAL_BYTES / 2, TOTAL_BYTES);
+        assertThat(budget.used()).isBetween(TOTAL_BYTES / 2, TOTAL_BYTES);
         assertThat(tryTake(0, 2 * PIECE_BYTES)).isFalse();
         assertThat(tryTake(heavy, lighterBytes)).isTrue();
     }
