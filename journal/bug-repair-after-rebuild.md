@@ -26,4 +26,4 @@ One number in the disk's state and in each promise. Speed was not measured.
 
 ## Tests
 
-`LastCopyTest#aNodeThatReturnsAfterARebuildKeepsWhatOnlyItHas` and `#soDoesOneThatReturnsAfterAnOldDiskWasVouchedFor`.
+`LastCopyTest#aNodeThatReturnsAfterARebuildKeepsWhatOnlyItHasAndDeletesNothing` and `#aNodeThatReturnsAfterAnOldDiskWasVouchedForKeepsWhatOnlyItHas`.

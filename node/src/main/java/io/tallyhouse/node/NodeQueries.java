@@ -1,5 +1,8 @@
 package io.tallyhouse.node;
 
+import io.tallyhouse.model.DiskProbe;
+import io.tallyhouse.model.DiskHealth;
+import java.nio.file.Path;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.http.Timeouts;
@@ -26,6 +29,7 @@ final class NodeQueries implements AutoCloseable {
     private final Gateway.Security security;
     private final Tallyhouse self;
     private final Optional<FlightPort> flight;
+    private Optional<DiskProbe> probe = Optional.empty();
 
     NodeQueries(NodeConfig config, Gateway.Security security, InstantSource clock) throws IOException {
         this.config = config;
@@ -49,17 +53,22 @@ final class NodeQueries implements AutoCloseable {
     void startWorker(Queries queries, Cluster cluster, MeterRegistry metrics) {
         String id = config.self().id();
         if (config.self().roles().contains(Role.WORKER)) {
+            Path directory = config.directory().resolve("sql");
+            DuckEngine engine = DuckEngine.start(config.settings(), directory, metrics);
+            DiskHealth disk = new DiskHealth(System::nanoTime);
+            probe = Optional.of(new DiskProbe(directory, disk));
             queries.startWorker(
                     id,
-                    DuckEngine.start(config.settings(), config.directory().resolve("sql"), metrics),
+                    engine,
                     new LocalSubmitters(self, security),
-                    () -> cluster.map().node(id).filter(ClusterNode::isActive).isPresent(),
+                    () -> !disk.isBad() && cluster.map().node(id).filter(ClusterNode::isActive).isPresent(),
                     metrics);
         }
     }
 
     @Override
     public void close() {
+        probe.ifPresent(DiskProbe::close);
         flight.ifPresent(FlightPort::close);
         self.close();
     }

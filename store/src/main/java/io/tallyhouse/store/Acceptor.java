@@ -89,6 +89,7 @@ final class Acceptor {
             // Strictly above, so that of two proposers who drew the same ballot only one can get a majority.
             keys.forEach(key -> response.addGranted(ballot > promised(key)));
             promise(keys, ballot);
+            response.setFloor(floor);
         }
         response.setClock(ballots.next()).setUnsureThrough(disk.index().state().getUnsureThrough());
         boolean diskIsBehind = !canPromiseAtOnce(ballot) || keys.stream().anyMatch(unsyncedKeys::contains);

@@ -28,6 +28,11 @@ final class Acknowledgements {
         fences.merge(partner, fence, Math::max);
     }
 
+    /** By partner, the last fence that it has raised here. */
+    synchronized Map<String, Long> fences() {
+        return Map.copyOf(fences);
+    }
+
     synchronized long of(String partner) {
         return cursors.getOrDefault(partner, 0L);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -86,6 +87,14 @@ final class Index {
                 end,
                 limit,
                 (key, row) -> Map.entry(new String(key, 1, key.length - 1, UTF_8), Formats.parse(Row.parser(), row)));
+    }
+
+    /** All rows. Each page is read when it is needed. */
+    Stream<List<Map.Entry<String, Row>>> pagesOfRows() {
+        return Stream.iterate(
+                rows("", "", Placement.BATCH_KEYS),
+                page -> !page.isEmpty(),
+                page -> rows("", page.getLast().getKey(), Placement.BATCH_KEYS));
     }
 
     /** Entries of the feed, or of its tombstones. */

@@ -36,21 +36,16 @@ record IndexCheck(Database database, RedoLog log, Index index) {
                 .clearObjectBytes()
                 .clearTombstones()
                 .clearWanted());
-        pages().forEach(page ->
+        index.pagesOfRows().forEach(page ->
                 writer.commit(batch -> page.forEach(row -> batch.deriveFrom(row.getKey(), row.getValue()))));
         database.write(List.of(new Edit(Section.SUSPECT.key(), null)).iterator());
     }
 
     /** Only the links can tell at once, and a directory of an earlier format has none. */
     private boolean hasAsManyRowsAsItCounts() {
-        return pages().mapToLong(List::size).sum()
+        return index.pagesOfRows().mapToLong(List::size).sum()
                 == index.state().getObjects() + index.state().getTombstones();
     }
 
-    private Stream<List<Map.Entry<String, Row>>> pages() {
-        return Stream.iterate(
-                index.rows("", "", Placement.BATCH_KEYS),
-                page -> !page.isEmpty(),
-                page -> index.rows("", page.getLast().getKey(), Placement.BATCH_KEYS));
-    }
+    
 }

@@ -55,7 +55,9 @@ final class MergedCalls implements Round.Caller {
         Response.Builder part = Response.newBuilder()
                 .addAllGranted(whole.getGrantedList().subList(first, end))
                 .addAllPacts(whole.getPactsList())
-                .setDeletedBy(whole.getDeletedBy())
+                .setFloor(whole.getFloor())
+.putAllFences(whole.getFencesMap())
+.setDeletedBy(whole.getDeletedBy())
                 .setUnsureThrough(whole.getUnsureThrough());
         if (whole.getVotesCount() > 0) {
             part.addAllVotes(whole.getVotesList().subList(first, end));

@@ -27,7 +27,7 @@ record Rebuilder(Coordinator coordinator) {
         Optional<RebuildPlan> plan = planFrom(reports);
         plan.ifPresent(chosen -> {
             Request order = Request.newBuilder()
-                    .setRebuild(Rebuild.newBuilder().addAllUnheard(chosen.unheard()))
+                    .setRebuild(Rebuild.newBuilder().addAllUnheard(chosen.unheard()).setBallot(coordinator.ballots().next()))
                     .build();
             coordinator
                     .peers()

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.store.format.Rebuild;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.store.format.DiskState;
@@ -44,8 +45,7 @@ final class Recovery {
     private final Set<String> examinedBy = ConcurrentHashMap.newKeySet();
     private volatile boolean freeOfDeletedRows;
     private volatile @Nullable Wait wait = new Wait(System.nanoTime(), List.of(), List.of());
-    /** Set by a rebuild: the partners that it goes on without. */
-    private volatile @Nullable Set<String> forgone;
+    private volatile @Nullable Rebuild ordered;
 
     private Fenced fenced = new Fenced(0, Set.of());
 
@@ -103,14 +103,14 @@ final class Recovery {
             resume(placement, next -> next.putAllFounders(founders.get()));
             return;
         }
-        Set<String> without = forgone;
-        Witnesses witnesses = without == null
+        Rebuild rebuild = ordered;
+        Witnesses witnesses = rebuild == null
                 ? Witnesses.choose(
                         peers.self(), state, placement, Maps.filterValues(reports, report -> !report.getBadDisk()))
-                : Witnesses.allBut(without, peers.self(), state, placement, reports);
+                : Witnesses.allBut(Set.copyOf(rebuild.getUnheardList()), peers.self(), state, placement, reports);
         if (witnesses.areComplete()) {
             wait = null;
-            recoverFrom(placement, witnesses);
+            recoverFrom(placement, witnesses, rebuild);
         } else {
             Wait before = wait;
             wait = new Wait(
@@ -132,9 +132,10 @@ final class Recovery {
     }
 
     /** Takes the operator's word that the copies which are left will do. */
-    void rebuildWithout(List<String> unheard) {
+    void rebuild(Rebuild order) {
         if (!isCaughtUp()) {
-            forgone = Set.copyOf(unheard);
+            coordinator.ballots().observe(order.getBallot());
+            ordered = order;
             LOG.warn("The store goes on from the copies that are left, on an operator's word");
         }
     }
@@ -149,7 +150,7 @@ final class Recovery {
         examinedBy.add(partner);
     }
 
-    private void recoverFrom(Placement placement, Witnesses witnesses) {
+    private void recoverFrom(Placement placement, Witnesses witnesses, @Nullable Rebuild rebuild) {
         Map<String, Report> copied = witnesses.copied();
         Map<String, Report> intact = Maps.filterValues(copied, report -> report.getStanding() != Standing.LOST);
         Fenced needed =
@@ -173,14 +174,28 @@ final class Recovery {
                             entries -> adopt(placement, partner, disk.index().missed(entries)));
         }
         copied.forEach(this::requireUnchanged);
+        if (rebuild != null) {
+            raiseWrites(placement, rebuild.getBallot());
+        }
         resume(placement, state -> {
             List<Pact> pacts = Pacts.inherited(peers.self(), state.getPactsList(), intact, state.getLastSequence());
             state.clearPacts().addAllPacts(pacts);
-            if (forgone != null) {
+            if (rebuild != null) {
                 beUnsure(state);
             }
         });
         LOG.info("The store has caught up with {}", copied.keySet());
+    }
+
+    /** The catalog may have gone back to when it listed these, so no tombstone that a disk brings later may outrank them. */
+    private void raiseWrites(Placement placement, long ballot) {
+        disk.index().pagesOfRows().forEach(page -> holdings.commit(placement, batch -> page.stream()
+                .filter(row -> row.getValue().getVote().hasWrite())
+                .forEach(row -> batch.vote(ballot, Proposal.newBuilder()
+                        .setKey(row.getKey())
+                        .setWrite(row.getValue().getVote().getWrite())
+                        .setBytesMayFollow(true)
+                        .build()))));
     }
 
     /** Or the feed that was copied may not be that of the disk which was chosen. */
@@ -199,7 +214,7 @@ final class Recovery {
             change.accept(batch.state().setRecovering(false).setLost(false).clearBlankId());
         });
         freeOfDeletedRows = true;
-        forgone = null;
+        ordered = null;
         wait = null;
     }
 

@@ -59,7 +59,7 @@ final class Relay {
                     && promise.getGranted(0)
                     && promise.getVotes(0).getBallot() == 0
                     && promise.getPactsList().stream().noneMatch(holders::areBoundBy)) {
-                relay();
+                relay(promise.getFloor());
             } else {
                 outcome.complete(Outcome.DECLINED);
             }
@@ -67,14 +67,14 @@ final class Relay {
         return outcome;
     }
 
-    private void relay() {
+    private void relay(long floor) {
         List<String> others = holders.all().stream()
                 .filter(node -> !node.equals(peers.self()))
                 .toList();
         synchronized (this) {
             unanswered = others.size();
         }
-        Accept relayed = offer.getOffer().toBuilder().setRelayed(true).build();
+        Accept relayed = offer.getOffer().toBuilder().setRelayed(true).setFloor(floor).build();
         List<CompletableFuture<Response>> answers =
                 calls.send(others, request().setAccept(relayed).build());
         for (int position = 0; position < others.size(); position++) {

@@ -57,8 +57,8 @@ record Requests(
                 guarded(
                                 () -> admit.accept(request.getPrepare().getKeysList()),
                                 () -> acceptor.prepare(request.getPrepare()))
-                        .thenApply(this::withPacts);
-            case ACCEPT -> accept(request.getAccept(), admit);
+                        .thenApply(promises -> withPacts(promises.toBuilder().putAllFences(acknowledgements.fences()).build()));
+            case ACCEPT -> accept(from, request.getAccept(), admit);
             case OFFER -> relay(request);
             case SCAN ->
                 inPlacement(epoch, _ -> {
@@ -83,7 +83,7 @@ record Requests(
             case FENCE -> inPlacement(epoch, _ -> fence(from, request.getFence()));
             case ROLL_CALL -> CompletableFuture.completedFuture(reporter.answer(from, request.getRollCall()));
             case REBUILD -> {
-                recovery.rebuildWithout(request.getRebuild().getUnheardList());
+                recovery.rebuild(request.getRebuild());
                 pacts.waiveTheSilent();
                 yield CompletableFuture.completedFuture(DONE);
             }
@@ -101,10 +101,15 @@ record Requests(
         }
     }
 
-    private CompletableFuture<Response> accept(Accept accept, Consumer<List<String>> admit) {
+    private CompletableFuture<Response> accept(String from, Accept accept, Consumer<List<String>> admit) {
+        Consumer<List<String>> admitted = admit.andThen(_ -> {
+            if (accept.getRelayed() && accept.getFloor() < acknowledgements.fences().getOrDefault(from, 0L)) {
+                throw Failure.UNAVAILABLE.because(from + " may have forgotten the promise that it relayed");
+            }
+        });
         BiPredicate<String, Pact> binding =
                 (key, pact) -> coordinator.placement().holders(key).areBoundBy(pact);
-        return acceptor.accept(accept, admit, binding).thenApply(this::withPacts);
+        return acceptor.accept(accept, admitted, binding).thenApply(this::withPacts);
     }
 
     /** A node that would have to wait for its disk declines, since the other two need not wait for it. */

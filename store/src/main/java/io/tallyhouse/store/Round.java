@@ -127,8 +127,11 @@ final class Round {
         return Request.newBuilder().setEpoch(holders.epoch());
     }
 
+    /** Leaves out the promise of a node that has recovered since, and so may have forgotten it. */
     private Tally promised(Map<String, Response> answers, int position) {
-        return Tally.of(granted(answers, position), position, holders);
+        Map<String, Response> standing = Maps.filterEntries(granted(answers, position), promise -> answers.values().stream()
+                .allMatch(other -> other.getFencesOrDefault(promise.getKey(), 0) <= promise.getValue().getFloor()));
+        return Tally.of(standing, position, holders);
     }
 
     private static Map<String, Response> granted(Map<String, Response> answers, int position) {

@@ -61,9 +61,12 @@ class LastCopyTest extends ThreeNodeTest {
     }
 
     @Test
-    void aNodeThatReturnsAfterARebuildKeepsWhatOnlyItHas() throws IOException {
+    void aNodeThatReturnsAfterARebuildKeepsWhatOnlyItHasAndDeletesNothing() throws IOException {
+        StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
+        cluster.awaitRepaired();
         cluster.keepNobodyOut();
         cluster.stop("c");
+        deleteAll("a", List.of(undeleted));
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
         List.of("a", "b").forEach(cluster::stop);
         cluster.wipe("b");
@@ -76,10 +79,11 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.awaitRepaired();
 
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+        assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
     }
 
     @Test
-    void soDoesOneThatReturnsAfterAnOldDiskWasVouchedFor() throws IOException {
+    void aNodeThatReturnsAfterAnOldDiskWasVouchedForKeepsWhatOnlyItHas() throws IOException {
         cluster.keepNobodyOut();
         List.of("b", "c").forEach(cluster::stop);
         Path old = cluster.backUp("b");

@@ -1,5 +1,12 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Write;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.transport.Service;
+import java.time.InstantSource;
+import java.time.Duration;
 import static io.tallyhouse.model.Stoppage.Cause.MAJORITY_LOST;
 import static io.tallyhouse.store.TestCluster.CLIENT;
 import static io.tallyhouse.store.TestCluster.assertFails;
@@ -184,6 +191,62 @@ class RecoveryTest extends ThreeNodeTest {
 
         cluster.stop("b");
         assertThat(cluster.via("c").stat("k")).contains(object);
+    }
+
+    @Test
+    void aPromiseThatWasLostWithItsDiskOverwritesNothingHoweverFastTheProposersClock() throws Exception {
+        cluster.settings.put(StoreSettings.MAINTENANCE_INTERVAL.key(), "3600000");
+        cluster.keepNobodyOut();
+        cluster.declineOffers();
+        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
+        cluster.clockErrors.put(CLIENT, Duration.ofHours(1));
+        CompletableFuture<Void> late = new CompletableFuture<>();
+        CompletableFuture<Void> atOnce = CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> lost = CompletableFuture.failedFuture(Failure.UNKNOWN.because("lost by the test"));
+        // Only a hears of the ballot in time, and it cannot pass it on.
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        cluster.intercept((from, to, _) -> {
+            if (from.equals(CLIENT) && to.equals("b")) {
+                asked.complete(null);
+                return late;
+            }
+            return from.equals(CLIENT) && to.equals("a") ? atOnce : lost;
+        });
+        CompletableFuture<StoredObject> slow = CompletableFuture.supplyAsync(() -> cluster.put(CLIENT, "k", bytes(1, SMALL)));
+        asked.get(60, SECONDS);
+        // Time for a to answer. Without it the test would pass, but show nothing.
+        Thread.sleep(300);
+        cluster.stop("a");
+        cluster.wipe("a");
+        cluster.refuse((to, request) -> to.equals("b") && request.hasAccept());
+        cluster.start("a");
+        cluster.awaitCaughtUp("a");
+        StoredObject first = cluster.put("c", "k", bytes(2, SMALL));
+
+        cluster.heal();
+        late.complete(null);
+
+        assertThat(slow).failsWithin(60, SECONDS);
+        assertThat(cluster.read("b", first)).isEqualTo(bytes(2, SMALL));
+    }
+
+    @Test
+    void norDoesOneThatItHadRelayed() throws IOException {
+        cluster.stop("a");
+        cluster.wipe("a");
+        cluster.start("a");
+        cluster.awaitCaughtUp("a");
+        cluster.stop("a");
+        Accept.Builder relayed = Accept.newBuilder()
+                .setRelayed(true)
+                .setBallot(new BallotClock(InstantSource.system()).next() + 3_600 * BallotClock.SECOND)
+                .addProposals(Proposal.newBuilder().setKey("k").setWrite(Write.newBuilder().setId(1)).setBytesMayFollow(true));
+        Request request = Request.newBuilder().setEpoch(cluster.map().placementGroups().getFirst().epoch()).setAccept(relayed).build();
+
+        assertThat(cluster.network.join("a").call("b", Service.STORE_WRITES, request.toByteString(), Duration.ofMinutes(1)))
+                .failsWithin(60, SECONDS)
+                .withThrowableThat()
+                .withMessageContaining("may have forgotten the promise");
     }
 
     @ParameterizedTest

@@ -24,7 +24,7 @@ record Assembly(ObjectStore store, Completion completion) {
         List<String> keys = new ArrayList<>();
         completion.parts().forEach(part -> keys.add(part.key()));
         keys.add(completion.key());
-        List<Optional<StoredObject>> found = store.statAll(keys);
+        List<Optional<StoredObject>> found = store.findAll(keys);
         if (found.getLast()
                 .filter(existing -> existing.size() != completion.size())
                 .isPresent()) {

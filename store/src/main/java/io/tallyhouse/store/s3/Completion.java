@@ -29,7 +29,7 @@ record Completion(String key, List<Part> parts, List<DeclaredChecksum> checksums
             previousNumber = number;
             PartTag tag = PartTag.parse(XmlRecords.required(fields, "ETag"));
             List<DeclaredChecksum> checksums = new ArrayList<>(DeclaredChecksum.among(fields.entrySet(), "checksum"));
-            checksums.add(DeclaredChecksum.of(ChecksumAlgorithm.CRC32C, Ints.toByteArray(tag.crc32c())));
+            checksums.add(DeclaredChecksum.of(ChecksumAlgorithm.SHA256, tag.sha256().asBytes()));
             parts.add(new Part(upload.partKey(number, tag.attempt()), tag.size(), checksums));
         }
         if (parts.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.tallyhouse.store.s3;
 
+import com.google.common.hash.HashingInputStream;
+import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallyhouse.model.TableId;
@@ -27,8 +29,9 @@ record MultipartUploads(ObjectStore store, ObjectWrites writes, RandomGenerator 
         int number = Upload.partNumber(call.parameter("partNumber"));
         Payload payload = call.payload(maxObjectBytes);
         long attempt = random.nextLong();
-        StoredObject part = store.put(upload.partKey(number, attempt), payload.content());
-        String tag = new PartTag(attempt, part.size(), part.crc32c()).text();
+        HashingInputStream content = new HashingInputStream(Hashing.sha256(), payload.content());
+        StoredObject part = store.put(upload.partKey(number, attempt), content);
+        String tag = new PartTag(attempt, part.size(), content.hash()).text();
         payload.repeatChecksums(call.exchange().replyHeaders().set(HttpHeaderNames.ETAG, tag));
         call.exchange().send(HttpResponseStatus.OK);
     }

@@ -1,12 +1,13 @@
 package io.tallyhouse.store.s3;
 
+import com.google.common.hash.HashCode;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A part's ETag. The client keeps it for us: it finds the part, and recognises its bytes once the part is gone. */
-record PartTag(long attempt, long size, int crc32c) {
-    private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})([0-9a-f]{8})-(\\d{1,14})");
+record PartTag(long attempt, long size, HashCode sha256) {
+    private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})([0-9a-f]{64})-(\\d{1,14})");
 
     static PartTag parse(String tag) {
         Matcher fields = FORM.matcher(ETags.unquote(tag));
@@ -16,10 +17,10 @@ record PartTag(long attempt, long size, int crc32c) {
         return new PartTag(
                 HexFormat.fromHexDigitsToLong(fields.group(1)),
                 Long.parseLong(fields.group(3)),
-                HexFormat.fromHexDigits(fields.group(2)));
+                HashCode.fromString(fields.group(2)));
     }
 
     String text() {
-        return '"' + HexFormat.of().toHexDigits(attempt) + HexFormat.of().toHexDigits(crc32c) + "-" + size + '"';
+        return '"' + HexFormat.of().toHexDigits(attempt) + sha256 + "-" + size + '"';
     }
 }

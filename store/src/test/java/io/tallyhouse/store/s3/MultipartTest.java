@@ -164,6 +164,18 @@ class MultipartTest {
     }
 
     @Test
+    void otherBytesOfTheSameSizeAndCrcDoNotPassForAResend() {
+        byte[] other = {(byte) 0xF1, 0x76, (byte) 0xEC, 0x05, 0x01};
+        assertThat(Hashing.crc32c().hashBytes(other)).isEqualTo(Hashing.crc32c().hashBytes(new byte[5]));
+        front.put(KEY, new byte[5]);
+        String tag = upload(front, uploadId, 1, other).eTag();
+        front.client.abortMultipartUpload(request -> request.bucket(BUCKET).key(KEY).uploadId(uploadId));
+
+        List<CompletedPart> parts = List.of(CompletedPart.builder().partNumber(1).eTag(tag).build());
+        assertRefused(409, "ObjectAlreadyExists", () -> complete(front.client, uploadId, parts));
+    }
+
+    @Test
     void wrongPartListsStoreNothingAndCanBeCorrected() {
         List<CompletedPart> parts = uploadBoth();
         CompletedPart first = parts.getFirst();

@@ -1,5 +1,9 @@
 package io.tallyhouse.tests.queries;
 
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.model.DiskProbe;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
@@ -101,6 +105,25 @@ class QueriesIT {
         await().atMost(TestCluster.PATIENCE)
                 .until(() ->
                         CLUSTER.admin().pins(tenant).noneMatch(pin -> pin.kind().equals("pin")));
+    }
+
+    @Test
+    void aWorkerWhoseDiskFailsTakesNoQueries() throws IOException {
+        TestNode bad = CLUSTER.node(sql.queries().run("SELECT 1").status().worker());
+        Path probe = bad.disk().resolve("sql").resolve(DiskProbe.FILE);
+        await().atMost(TestCluster.PATIENCE).until(() -> {
+            Files.deleteIfExists(probe);
+            return probe.toFile().mkdir();
+        });
+        try {
+            // A worker is the first to hear of a query that is submitted through its own node.
+            Queries queries = CLUSTER.signIn(sql.credentials(), bad).queries();
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> IntStream.range(0, 10)
+                            .noneMatch(_ -> queries.run("SELECT 1").status().worker().equals(bad.id())));
+        } finally {
+            Files.delete(probe);
+        }
     }
 
     @Test
