@@ -1,8 +1,5 @@
 package io.tallyhouse.node;
 
-import io.tallyhouse.model.DiskProbe;
-import io.tallyhouse.model.DiskHealth;
-import java.nio.file.Path;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.http.Timeouts;
@@ -11,6 +8,8 @@ import io.tallyhouse.cluster.Cluster;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.Role;
 import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.model.DiskHealth;
+import io.tallyhouse.model.DiskProbe;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
@@ -19,6 +18,7 @@ import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.transport.PemTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +61,11 @@ final class NodeQueries implements AutoCloseable {
                     id,
                     engine,
                     new LocalSubmitters(self, security),
-                    () -> !disk.isBad() && cluster.map().node(id).filter(ClusterNode::isActive).isPresent(),
+                    () -> !disk.isBad()
+                            && cluster.map()
+                                    .node(id)
+                                    .filter(ClusterNode::isActive)
+                                    .isPresent(),
                     metrics);
         }
     }

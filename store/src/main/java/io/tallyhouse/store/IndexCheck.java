@@ -1,11 +1,8 @@
 package io.tallyhouse.store;
 
 import io.tallyhouse.store.Database.Edit;
-import io.tallyhouse.store.format.Row;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Finds, at a start, an index that has lost some checkpoints and kept later ones, and turns it into that of an old disk.
@@ -36,8 +33,9 @@ record IndexCheck(Database database, RedoLog log, Index index) {
                 .clearObjectBytes()
                 .clearTombstones()
                 .clearWanted());
-        index.pagesOfRows().forEach(page ->
-                writer.commit(batch -> page.forEach(row -> batch.deriveFrom(row.getKey(), row.getValue()))));
+        index.pagesOfRows()
+                .forEach(page ->
+                        writer.commit(batch -> page.forEach(row -> batch.deriveFrom(row.getKey(), row.getValue()))));
         database.write(List.of(new Edit(Section.SUSPECT.key(), null)).iterator());
     }
 
@@ -46,6 +44,4 @@ record IndexCheck(Database database, RedoLog log, Index index) {
         return index.pagesOfRows().mapToLong(List::size).sum()
                 == index.state().getObjects() + index.state().getTombstones();
     }
-
-    
 }

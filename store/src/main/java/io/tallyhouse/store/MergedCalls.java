@@ -56,8 +56,8 @@ final class MergedCalls implements Round.Caller {
                 .addAllGranted(whole.getGrantedList().subList(first, end))
                 .addAllPacts(whole.getPactsList())
                 .setFloor(whole.getFloor())
-.putAllFences(whole.getFencesMap())
-.setDeletedBy(whole.getDeletedBy())
+                .putAllFences(whole.getFencesMap())
+                .setDeletedBy(whole.getDeletedBy())
                 .setUnsureThrough(whole.getUnsureThrough());
         if (whole.getVotesCount() > 0) {
             part.addAllVotes(whole.getVotesList().subList(first, end));

@@ -27,7 +27,9 @@ record Rebuilder(Coordinator coordinator) {
         Optional<RebuildPlan> plan = planFrom(reports);
         plan.ifPresent(chosen -> {
             Request order = Request.newBuilder()
-                    .setRebuild(Rebuild.newBuilder().addAllUnheard(chosen.unheard()).setBallot(coordinator.ballots().next()))
+                    .setRebuild(Rebuild.newBuilder()
+                            .addAllUnheard(chosen.unheard())
+                            .setBallot(coordinator.ballots().next()))
                     .build();
             coordinator
                     .peers()

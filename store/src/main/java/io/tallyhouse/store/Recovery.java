@@ -1,12 +1,12 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.store.format.Rebuild;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Keys;
 import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Rebuild;
 import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
@@ -189,13 +189,20 @@ final class Recovery {
 
     /** The catalog may have gone back to when it listed these, so no tombstone that a disk brings later may outrank them. */
     private void raiseWrites(Placement placement, long ballot) {
-        disk.index().pagesOfRows().forEach(page -> holdings.commit(placement, batch -> page.stream()
-                .filter(row -> row.getValue().getVote().hasWrite())
-                .forEach(row -> batch.vote(ballot, Proposal.newBuilder()
-                        .setKey(row.getKey())
-                        .setWrite(row.getValue().getVote().getWrite())
-                        .setBytesMayFollow(true)
-                        .build()))));
+        disk.index()
+                .pagesOfRows()
+                .forEach(page -> holdings.commit(
+                        placement,
+                        batch -> page.stream()
+                                .filter(row -> row.getValue().getVote().hasWrite())
+                                .forEach(row -> batch.vote(
+                                        ballot,
+                                        Proposal.newBuilder()
+                                                .setKey(row.getKey())
+                                                .setWrite(
+                                                        row.getValue().getVote().getWrite())
+                                                .setBytesMayFollow(true)
+                                                .build()))));
     }
 
     /** Or the feed that was copied may not be that of the disk which was chosen. */

@@ -74,7 +74,8 @@ final class Relay {
         synchronized (this) {
             unanswered = others.size();
         }
-        Accept relayed = offer.getOffer().toBuilder().setRelayed(true).setFloor(floor).build();
+        Accept relayed =
+                offer.getOffer().toBuilder().setRelayed(true).setFloor(floor).build();
         List<CompletableFuture<Response>> answers =
                 calls.send(others, request().setAccept(relayed).build());
         for (int position = 0; position < others.size(); position++) {

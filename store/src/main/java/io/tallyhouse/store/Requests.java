@@ -57,7 +57,9 @@ record Requests(
                 guarded(
                                 () -> admit.accept(request.getPrepare().getKeysList()),
                                 () -> acceptor.prepare(request.getPrepare()))
-                        .thenApply(promises -> withPacts(promises.toBuilder().putAllFences(acknowledgements.fences()).build()));
+                        .thenApply(promises -> withPacts(promises.toBuilder()
+                                .putAllFences(acknowledgements.fences())
+                                .build()));
             case ACCEPT -> accept(from, request.getAccept(), admit);
             case OFFER -> relay(request);
             case SCAN ->
@@ -103,7 +105,8 @@ record Requests(
 
     private CompletableFuture<Response> accept(String from, Accept accept, Consumer<List<String>> admit) {
         Consumer<List<String>> admitted = admit.andThen(_ -> {
-            if (accept.getRelayed() && accept.getFloor() < acknowledgements.fences().getOrDefault(from, 0L)) {
+            if (accept.getRelayed()
+                    && accept.getFloor() < acknowledgements.fences().getOrDefault(from, 0L)) {
                 throw Failure.UNAVAILABLE.because(from + " may have forgotten the promise that it relayed");
             }
         });

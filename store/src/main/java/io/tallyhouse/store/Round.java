@@ -129,8 +129,11 @@ final class Round {
 
     /** Leaves out the promise of a node that has recovered since, and so may have forgotten it. */
     private Tally promised(Map<String, Response> answers, int position) {
-        Map<String, Response> standing = Maps.filterEntries(granted(answers, position), promise -> answers.values().stream()
-                .allMatch(other -> other.getFencesOrDefault(promise.getKey(), 0) <= promise.getValue().getFloor()));
+        Map<String, Response> standing = Maps.filterEntries(
+                granted(answers, position),
+                promise -> answers.values().stream()
+                        .allMatch(other -> other.getFencesOrDefault(promise.getKey(), 0)
+                                <= promise.getValue().getFloor()));
         return Tally.of(standing, position, holders);
     }
 

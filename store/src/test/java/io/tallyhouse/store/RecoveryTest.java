@@ -1,12 +1,5 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.store.format.Request;
-import io.tallyhouse.store.format.Write;
-import io.tallyhouse.store.format.Proposal;
-import io.tallyhouse.store.format.Accept;
-import io.tallyhouse.transport.Service;
-import java.time.InstantSource;
-import java.time.Duration;
 import static io.tallyhouse.model.Stoppage.Cause.MAJORITY_LOST;
 import static io.tallyhouse.store.TestCluster.CLIENT;
 import static io.tallyhouse.store.TestCluster.assertFails;
@@ -20,10 +13,17 @@ import com.google.common.io.MoreFiles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Write;
+import io.tallyhouse.transport.Service;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -212,7 +212,8 @@ class RecoveryTest extends ThreeNodeTest {
             }
             return from.equals(CLIENT) && to.equals("a") ? atOnce : lost;
         });
-        CompletableFuture<StoredObject> slow = CompletableFuture.supplyAsync(() -> cluster.put(CLIENT, "k", bytes(1, SMALL)));
+        CompletableFuture<StoredObject> slow =
+                CompletableFuture.supplyAsync(() -> cluster.put(CLIENT, "k", bytes(1, SMALL)));
         asked.get(60, SECONDS);
         // Time for a to answer. Without it the test would pass, but show nothing.
         Thread.sleep(300);
@@ -240,10 +241,18 @@ class RecoveryTest extends ThreeNodeTest {
         Accept.Builder relayed = Accept.newBuilder()
                 .setRelayed(true)
                 .setBallot(new BallotClock(InstantSource.system()).next() + 3_600 * BallotClock.SECOND)
-                .addProposals(Proposal.newBuilder().setKey("k").setWrite(Write.newBuilder().setId(1)).setBytesMayFollow(true));
-        Request request = Request.newBuilder().setEpoch(cluster.map().placementGroups().getFirst().epoch()).setAccept(relayed).build();
+                .addProposals(Proposal.newBuilder()
+                        .setKey("k")
+                        .setWrite(Write.newBuilder().setId(1))
+                        .setBytesMayFollow(true));
+        Request request = Request.newBuilder()
+                .setEpoch(cluster.map().placementGroups().getFirst().epoch())
+                .setAccept(relayed)
+                .build();
 
-        assertThat(cluster.network.join("a").call("b", Service.STORE_WRITES, request.toByteString(), Duration.ofMinutes(1)))
+        assertThat(cluster.network
+                        .join("a")
+                        .call("b", Service.STORE_WRITES, request.toByteString(), Duration.ofMinutes(1)))
                 .failsWithin(60, SECONDS)
                 .withThrowableThat()
                 .withMessageContaining("may have forgotten the promise");

@@ -1,7 +1,6 @@
 package io.tallyhouse.store.s3;
 
 import com.google.common.io.BaseEncoding;
-import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -29,7 +28,8 @@ record Completion(String key, List<Part> parts, List<DeclaredChecksum> checksums
             previousNumber = number;
             PartTag tag = PartTag.parse(XmlRecords.required(fields, "ETag"));
             List<DeclaredChecksum> checksums = new ArrayList<>(DeclaredChecksum.among(fields.entrySet(), "checksum"));
-            checksums.add(DeclaredChecksum.of(ChecksumAlgorithm.SHA256, tag.sha256().asBytes()));
+            checksums.add(
+                    DeclaredChecksum.of(ChecksumAlgorithm.SHA256, tag.sha256().asBytes()));
             parts.add(new Part(upload.partKey(number, tag.attempt()), tag.size(), checksums));
         }
         if (parts.isEmpty()) {

@@ -1,7 +1,7 @@
 package io.tallyhouse.store.s3;
 
-import com.google.common.hash.HashingInputStream;
 import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallyhouse.model.TableId;

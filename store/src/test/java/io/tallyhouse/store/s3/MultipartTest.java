@@ -169,9 +169,11 @@ class MultipartTest {
         assertThat(Hashing.crc32c().hashBytes(other)).isEqualTo(Hashing.crc32c().hashBytes(new byte[5]));
         front.put(KEY, new byte[5]);
         String tag = upload(front, uploadId, 1, other).eTag();
-        front.client.abortMultipartUpload(request -> request.bucket(BUCKET).key(KEY).uploadId(uploadId));
+        front.client.abortMultipartUpload(
+                request -> request.bucket(BUCKET).key(KEY).uploadId(uploadId));
 
-        List<CompletedPart> parts = List.of(CompletedPart.builder().partNumber(1).eTag(tag).build());
+        List<CompletedPart> parts =
+                List.of(CompletedPart.builder().partNumber(1).eTag(tag).build());
         assertRefused(409, "ObjectAlreadyExists", () -> complete(front.client, uploadId, parts));
     }
 

@@ -1,21 +1,21 @@
 package io.tallyhouse.tests.queries;
 
-import io.tallyhouse.client.Queries;
-import io.tallyhouse.model.DiskProbe;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.model.DiskProbe;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +120,8 @@ class QueriesIT {
             Queries queries = CLUSTER.signIn(sql.credentials(), bad).queries();
             await().atMost(TestCluster.PATIENCE)
                     .until(() -> IntStream.range(0, 10)
-                            .noneMatch(_ -> queries.run("SELECT 1").status().worker().equals(bad.id())));
+                            .noneMatch(_ ->
+                                    queries.run("SELECT 1").status().worker().equals(bad.id())));
         } finally {
             Files.delete(probe);
         }
