@@ -61,6 +61,25 @@ final class FileListingTest {
     }
 
     @Test
+    void aPageOfALongFilterLooksAtFewerFiles() {
+        table.append(IntStream.range(0, 300)
+                .mapToObj(each -> table.data("f" + each, 1, each, each))
+                .toArray(FileEntry[]::new));
+        FileScan.Builder scan = FileScan.newBuilder().setFilterJson(ExpressionParser.toJson(anyAmountOf(299, 1323)));
+
+        assertThat(table.catalog.tables().files(table.ref, scan.build()).getFilesList())
+                .isEmpty();
+        assertThat(table.files(scan)).extracting(FileEntry::getPath).containsExactly("f299");
+    }
+
+    private static Expression anyAmountOf(long from, long until) {
+        long middle = (from + until) / 2;
+        return middle == from
+                ? Expressions.equal("amount", from)
+                : Expressions.or(anyAmountOf(from, middle), anyAmountOf(middle, until));
+    }
+
+    @Test
     void aListingStaysOnItsSnapshotWhileFilesAreRemoved() {
         table.append(
                 IntStream.range(0, 6).mapToObj(each -> table.data("f" + each)).toArray(FileEntry[]::new));

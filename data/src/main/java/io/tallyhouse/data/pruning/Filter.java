@@ -51,6 +51,11 @@ public final class Filter {
         return Set.copyOf(fieldIds);
     }
 
+    /** How many comparisons a file or row may take. A list of values counts as one. */
+    public int terms() {
+        return fold(_ -> 1, Integer::sum, Integer::sum, 0, 0);
+    }
+
     /** Exact, for rows of the schema in Iceberg's internal types. */
     public Predicate<StructLike> rows() {
         return predicate(test -> test::matches);

@@ -16,6 +16,9 @@ final class Edits {
     /** Past this many edits and files, an overlap is assumed. */
     private static final int MAX_STEPS = 20_000;
 
+    /** A long filter gives up sooner, since all shards' reads share a few threads. */
+    private static final int MAX_COST = 200_000;
+
     private Edits() {}
 
     static boolean isEdit(Commit commit, SnapshotDraft draft) {
@@ -56,6 +59,7 @@ final class Edits {
     }
 
     private static boolean overlap(TableView table, long afterSnapshot, FileChoice read) {
+        int maxSteps = Math.min(MAX_STEPS, MAX_COST / read.cost());
         int steps = 0;
         for (long edit = table.row.getLastEdit();
                 edit > afterSnapshot;
@@ -67,9 +71,9 @@ final class Edits {
             steps++;
             for (RowKind index : List.of(RowKind.ADDITION, RowKind.REMOVAL)) {
                 byte[] from = table.key(index).addLong(edit).bytes();
-                List<Row> rows = table.take(from, table.key(index).addLong(edit).end(), Math.max(1, MAX_STEPS - steps));
+                List<Row> rows = table.take(from, table.key(index).addLong(edit).end(), Math.max(1, maxSteps - steps));
                 steps += rows.size();
-                if (steps >= MAX_STEPS || rows.stream().anyMatch(row -> wants(table, read, row.value()))) {
+                if (steps >= maxSteps || rows.stream().anyMatch(row -> wants(table, read, row.value()))) {
                     return true;
                 }
             }

@@ -14,6 +14,11 @@ interface FileChoice {
         return false;
     }
 
+    /** What judging one file costs, where a short filter costs one. */
+    default int cost() {
+        return 1;
+    }
+
     /** The columns whose statistics {@link #wants} looks at. */
     default Set<Integer> fieldIds() {
         return Set.of();

@@ -55,7 +55,9 @@ final class FileListing {
     }
 
     private static EncodedFilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
-        PageBudget budget = new PageBudget(scan.getLimit());
+        PageBudget budget = new PageBudget(
+                scan.getLimit(),
+                choices.stream().mapToInt(FileChoice::cost).max().orElse(1));
         EncodedFilePage.Builder page = EncodedFilePage.newBuilder().setSnapshotId(snapshotId);
         Set<Integer> fieldIds =
                 choices.stream().flatMap(choice -> choice.fieldIds().stream()).collect(Collectors.toSet());

@@ -11,11 +11,17 @@ final class PageBudget {
 
     private int items;
     private int bytes = MAX_BYTES;
-    private int skips = MAX_SKIPS;
+    private int skips;
 
     /** A limit of zero asks for the largest page. */
     PageBudget(int limit) {
-        this.items = cap(limit);
+        this(limit, 1);
+    }
+
+    /** All shards' reads share a few threads, so a page whose rows are costly to judge looks at fewer. */
+    PageBudget(int limit, int rowCost) {
+        this.skips = Math.ceilDiv(MAX_SKIPS, rowCost);
+        this.items = Math.min(cap(limit), skips);
     }
 
     static int cap(int limit) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The files that may hold rows matching an expression, judged by partition and then by column bounds. */
 final class RowFilter implements FileChoice {
+    private static final int TERMS_PER_COST = 4;
+
     private final TableLayout layout;
     private final Filter filter;
     private final Predicate<FileEntry> byStatistics;
@@ -58,6 +60,11 @@ final class RowFilter implements FileChoice {
     public boolean wantsAll(byte[] partitionPrefix) {
         return EntryKeys.isPartitioned(partitionPrefix)
                 && partitionsOf(partitionPrefix).allMatch(decode(partitionPrefix));
+    }
+
+    @Override
+    public int cost() {
+        return Math.max(1, filter.terms() / TERMS_PER_COST);
     }
 
     @Override
