@@ -16,6 +16,11 @@ halves its batches until they fit, so the query is still answered. A statement w
 only the columns that DuckDB asks for, which also shortens a count of a table that gained a column a day. Cached footers are
 softly held, and are read in parts. A statement's pins may have 8 MiB of definitions.
 
+A search for other products of two sizes found four. A `MERGE` repeats the table's columns for each clause, and `VALUES` a
+column's type for each row; both are refused past 4 MiB. The checks of a write repeated a struct's path for each field at
+each depth, and now share it. Each scan kept its own list of delete files, and these now have one limit. The last two have no
+test of their own.
+
 The ledger ends a query that has lost four leases, with 429, or with 500 if it was committing. A worker that is stopped hands
 its queries back, which is not counted, so a rolling restart of any length is free. Forgiving a lease that had been held for
 long was considered, but would let a slow cause go round for a day. The cap cannot prevent the second death, since one death

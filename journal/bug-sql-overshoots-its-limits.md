@@ -9,6 +9,10 @@
 **Fix.** The kernel now refuses writable memory beyond twice the watched limit and 512 MiB. It cannot be the watched limit
 itself, since it counts what is mapped and never touched.
 
+At first the limit was set and 2.4 GB were still granted in the confined process, though plain DuckDB was refused. It held
+once the process could read `/proc/sys/vm/overcommit_memory`. Our reading is that the allocator otherwise maps over its own
+reservations, which the kernel does not count as growth.
+
 The disk is still only watched, apart from DuckDB's own limit on spills. `RLIMIT_FSIZE` bounds one file, and a partitioned
 write has thousands; a quota needs privileges. What can be written between two looks is small beside `sql.reserved-bytes`.
 

@@ -63,6 +63,19 @@ class WideTablesIT {
     }
 
     @Test
+    void aStatementThatRepeatsAWideTypeTooOftenIsRefused() {
+        createWide();
+        sql.queries()
+                .run("CREATE TABLE s (c STRUCT(%s))".formatted(joined(COLUMNS, ", ", n -> "c%d INTEGER".formatted(n))));
+
+        for (String statement : List.of(
+                "MERGE INTO t USING (SELECT 1 AS k) ON c1 = k" + " WHEN MATCHED AND k = 1 THEN DELETE".repeat(5000),
+                "INSERT INTO s VALUES " + joined(10_000, ", ", _ -> "(NULL)"))) {
+            assertThatThrownBy(() -> sql.rows(statement)).hasMessageContaining("with its table's columns written out");
+        }
+    }
+
+    @Test
     void wideRowsAreReturned() {
         Query wide = sql.queries().run("""
                 SELECT range, repeat('x', 20000) || range, [{a: repeat('y', 20000), b: range}], MAP {range: NULL}

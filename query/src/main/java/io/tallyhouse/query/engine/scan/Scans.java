@@ -45,6 +45,7 @@ public final class Scans implements AutoCloseable {
     private final Sandbox sandbox;
     private final Inputs inputs;
     private final Streams streams;
+    private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
     private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
@@ -53,7 +54,7 @@ public final class Scans implements AutoCloseable {
     public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
         this.sandbox = sandbox;
         this.inputs = new Inputs(cache, sandbox);
-        this.streams = new Streams(sandbox, inputs, scans::get, cache.capacityBytes() / 8);
+        this.streams = new Streams(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
         this.prunes = prunes;
         this.holdableBytes = cache.capacityBytes() / 2;
     }
@@ -149,6 +150,7 @@ public final class Scans implements AutoCloseable {
 
     private Listed list(Scan scan, boolean stopsEarly) {
         Iterator<ScanTask> all = scan.tasks().iterator();
+        listedFiles.keep(TaskListing.deletesIn(all));
         List<ScanTask> first = new ArrayList<>();
         for (int weight = 0;
                 all.hasNext() && weight < MAX_HELD_FILES && (weight < ALWAYS_HELD_FILES || listableFiles.get() > 0); ) {

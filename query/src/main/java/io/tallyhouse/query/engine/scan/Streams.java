@@ -7,6 +7,7 @@ import io.tallyhouse.query.engine.child.Report;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +29,12 @@ final class Streams implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
     private static final double MOST_PROGRESS = 0.99;
     private static final int MAX_BATCH_FILES = 64;
+    private static final int PAGE_FILES = 500;
     private static final long MAX_BATCH_BYTES = 32 << 20;
 
     private final Sandbox sandbox;
     private final Inputs inputs;
+    private final ListedFiles listedFiles;
     private final IntFunction<Scan> scans;
     private final long roomBytes;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -40,7 +44,8 @@ final class Streams implements AutoCloseable {
     private final Map<Long, Inputs.Hold> batches = new ConcurrentHashMap<>();
 
     /** @param roomBytes about how much of the cache one stream should take at a time */
-    Streams(Sandbox sandbox, Inputs inputs, IntFunction<Scan> scans, long roomBytes) {
+    Streams(Sandbox sandbox, Inputs inputs, ListedFiles listedFiles, IntFunction<Scan> scans, long roomBytes) {
+        this.listedFiles = listedFiles;
         this.sandbox = sandbox;
         this.inputs = inputs;
         this.scans = scans;
@@ -92,7 +97,12 @@ final class Streams implements AutoCloseable {
                         inputs.release(batch);
                     }
                 }
-                default -> passes.remove(report.getEnded().getNumber());
+                default -> {
+                    Cursor ended = passes.remove(report.getEnded().getNumber());
+                    if (ended != null) {
+                        listedFiles.drop(ended.keptFiles.getAndSet(0));
+                    }
+                }
             }
         } catch (RejectedExecutionException over) {
             sandbox.answer(report.getId(), "SELECT error('the statement has ended')");
@@ -125,6 +135,7 @@ final class Streams implements AutoCloseable {
         private final Scan scan;
         private final Set<Integer> columns;
         private final Deque<ScanTask> takenBack = new ArrayDeque<>();
+        private final AtomicInteger keptFiles = new AtomicInteger();
         private int maxFiles = MAX_BATCH_FILES;
         private @Nullable Iterator<ScanTask> tasks;
 
@@ -146,12 +157,19 @@ final class Streams implements AutoCloseable {
         synchronized List<ScanTask> nextBatch() {
             if (tasks == null) {
                 tasks = scan.tasks().iterator();
+                keptFiles.set(tasks instanceof TaskListing ? PAGE_FILES + TaskListing.deletesIn(tasks) : 0);
+                listedFiles.keep(keptFiles.get());
             }
             List<ScanTask> batch = new ArrayList<>();
             for (long bytes = 0;
                     bytes < batchBytes() && batch.size() < maxFiles && (!takenBack.isEmpty() || tasks.hasNext()); ) {
                 batch.add(takenBack.isEmpty() ? tasks.next() : takenBack.remove());
                 bytes += batch.getLast().data().sizeBytes();
+            }
+            // DuckDB ends a pass only with its query.
+            if (!tasks.hasNext()) {
+                tasks = Collections.emptyIterator();
+                listedFiles.drop(keptFiles.getAndSet(0));
             }
             return batch;
         }

@@ -20,6 +20,11 @@ final class TaskListing extends AbstractIterator<ScanTask> {
         this.files = listing.iterator();
     }
 
+    /** The delete files that it holds, which are all listed before the first task. */
+    static int deletesIn(Iterator<ScanTask> tasks) {
+        return tasks.hasNext() && tasks instanceof TaskListing listing ? listing.deletes.size() : 0;
+    }
+
     @Override
     protected @Nullable ScanTask computeNext() {
         while (files.hasNext()) {

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.statement;
 
 import com.google.common.base.Ascii;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class Insert {
             return Optional.empty();
         }
         List<String> rows = new ArrayList<>();
+        long chars = 0;
         for (Tokens row : list.list()) {
             List<Tokens> values = row.parenthesized().list();
             if (!row.isEmpty() || values.size() != columns.size()) {
@@ -68,6 +70,8 @@ final class Insert {
                                 : column == null ? value : SqlTypes.asDeclared(value, column));
             }
             rows.add("(" + String.join(", ", typed) + ")");
+            chars += rows.getLast().length();
+            Sql.requireShort(chars);
         }
         return Optional.of("VALUES " + String.join(", ", rows) + modifiers);
     }

@@ -104,6 +104,8 @@ final class Merge {
         String edit = action(rows, clause);
         clause.expectEnd();
         cases.computeIfAbsent(rows, _ -> new StringBuilder()).append(" WHEN (%s) THEN %s".formatted(condition, edit));
+        Sql.requireShort(
+                cases.values().stream().mapToLong(StringBuilder::length).sum());
     }
 
     private String action(Rows rows, Tokens clause) {

@@ -55,6 +55,13 @@ public final class Sql {
         return items.stream().map(each).collect(Collectors.joining(", "));
     }
 
+    /** For text that repeats a table's types for each clause or row. Longer text would have too large a tree anyway. */
+    public static void requireShort(long chars) {
+        if (chars > MAX_JSON_CHARS / 4) {
+            throw Failure.TOO_LARGE.because("with its table's columns written out, the statement takes over 4 MiB");
+        }
+    }
+
     public static JsonNode json(String text) {
         return tryJson(text)
                 .orElseThrow(() -> Failure.TOO_LARGE.because(

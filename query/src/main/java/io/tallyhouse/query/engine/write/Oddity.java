@@ -22,8 +22,11 @@ enum Oddity {
 
     /** A condition that is true if the column has one at any depth. Empty if its type rules that out. */
     Optional<String> in(NestedField column) {
-        return Optional.of(String.join(" OR ", within(Sql.name(column.name()), column, 0)))
-                .filter(found -> !found.isEmpty());
+        return any(within(Sql.name(column.name()), column, 0));
+    }
+
+    private static Optional<String> any(List<String> conditions) {
+        return conditions.isEmpty() ? Optional.empty() : Optional.of(String.join(" OR ", conditions));
     }
 
     private List<String> within(String value, NestedField field, int depth) {
@@ -35,10 +38,12 @@ enum Oddity {
         };
         List<String> found = new ArrayList<>(applies ? List.of(condition.formatted(value)) : List.of());
         if (field.type() instanceof Types.StructType struct) {
+            List<String> inMembers = new ArrayList<>();
             for (NestedField member : struct.fields()) {
-                within("struct_extract(%s, %s)".formatted(value, Sql.string(member.name())), member, depth)
-                        .forEach(inner -> found.add("(%s IS NOT NULL AND %s)".formatted(value, inner)));
+                inMembers.addAll(
+                        within("struct_extract(%s, %s)".formatted(value, Sql.string(member.name())), member, depth));
             }
+            any(inMembers).ifPresent(inner -> found.add("(%s IS NOT NULL AND (%s))".formatted(value, inner)));
         } else if (field.type() instanceof Types.ListType list) {
             found.addAll(among(value, list.fields().getFirst(), depth));
         } else if (field.type() instanceof Types.MapType map) {
@@ -52,7 +57,7 @@ enum Oddity {
 
     private List<String> among(String items, NestedField field, int depth) {
         String item = Sql.name("#item" + depth);
-        return within(item, field, depth + 1).stream()
+        return any(within(item, field, depth + 1)).stream()
                 .map(inner -> "len(list_filter(%s, lambda %s: %s)) > 0".formatted(items, item, inner))
                 .toList();
     }
