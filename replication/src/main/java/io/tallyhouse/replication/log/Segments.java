@@ -25,6 +25,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class Segments implements Closeable {
     private static final String SUFFIX = ".log";
     private static final int READ_TRIES = 3;
+    /** Opening the rows and the store's index writes a few small files. */
+    private static final long START_BYTES = 8 << 20;
 
     private final Path directory;
     private final Path spare;
@@ -41,6 +43,9 @@ final class Segments implements Closeable {
                 long start = Long.parseLong(name.substring(0, name.length() - SUFFIX.length()));
                 files.put(start, open(start));
             }
+        }
+        if (Files.getFileStore(directory).getUsableSpace() < START_BYTES) {
+            Files.deleteIfExists(spare);
         }
         // A process that was killed may have named a segment and not yet synced the name.
         Disk.sync(directory);

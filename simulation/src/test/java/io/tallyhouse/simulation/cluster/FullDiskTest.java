@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,23 @@ class FullDiskTest extends ScriptedRun {
                 world.after(SECOND / 2, () -> whole.drive().setFreeBytes(Long.MAX_VALUE));
             });
             others.forEach(Machine::start);
+        });
+    }
+
+    @Test
+    void nodesThatStartWithNoFreeByteServeReads() {
+        run(1, 3, () -> {
+            write(leader());
+            world.sleep(2 * SECOND);
+            for (Machine holder : holders) {
+                holder.kill();
+                holder.drive().setFreeBytes(0);
+                holder.drive().regainSpaceOfDeletedFiles(true);
+                holder.start();
+            }
+            world.sleep(5 * SECOND);
+            read(holders.getFirst());
+            holders.forEach(holder -> holder.drive().setFreeBytes(Long.MAX_VALUE));
         });
     }
 

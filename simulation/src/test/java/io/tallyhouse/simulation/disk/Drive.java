@@ -1,5 +1,6 @@
 package io.tallyhouse.simulation.disk;
 
+import com.google.common.math.LongMath;
 import io.tallyhouse.simulation.world.Chance;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ public final class Drive {
     private Directory memory = new Directory();
     private Directory backup = new Directory();
     private long freeBytes = Long.MAX_VALUE;
+    private boolean regainsSpace;
     private int stepsToFault;
     private Runnable fault;
 
@@ -65,6 +67,17 @@ public final class Drive {
     public void inSteps(int steps, Runnable strike) {
         stepsToFault = steps;
         fault = strike;
+    }
+
+    /** Otherwise whatever filled the disk takes the room of each deleted file at once. */
+    public void regainSpaceOfDeletedFiles(boolean regains) {
+        regainsSpace = regains;
+    }
+
+    void release(Inode deleted) {
+        if (regainsSpace && deleted instanceof FileBytes file) {
+            freeBytes = LongMath.saturatedAdd(freeBytes, file.size());
+        }
     }
 
     long freeBytes() {

@@ -93,9 +93,10 @@ final class FileCalls extends FileSystemProvider {
 
     @Override
     public void delete(Path path) throws IOException {
-        existing(path);
+        Inode deleted = existing(path);
         requireReplaceable(path);
         beforeChange(0);
+        drive.release(deleted);
         parent(path).change(entries -> entries.remove(name(path)));
     }
 
