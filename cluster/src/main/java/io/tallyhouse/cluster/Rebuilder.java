@@ -94,7 +94,7 @@ record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local
         return done;
     }
 
-    /** Waits until each group either has a leader or is stopped. */
+    /** Waits until each group has a leader, or is stopped with enough of its nodes running for a plan. */
     private void awaitVerdicts() {
         List<Integer> undecided = groups().boxed().toList();
         for (Stopwatch waited = Stopwatch.createStarted();
@@ -110,7 +110,8 @@ record Rebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts> local
         return replicas.planRebuild(group)
                 .thenCompose(plan -> plan.isPresent()
                         ? CompletableFuture.completedFuture(true)
-                        : replicas.status(group).thenApply(Optional::isPresent));
+                        : replicas.status(group).thenApply(Optional::isPresent))
+                .exceptionally(_ -> false);
     }
 
     private IntStream groups() {

@@ -34,6 +34,7 @@ class RolesIT {
         assertThat(Events.readIds(table)).hasSize(75);
         assertThat(cluster.admin().cluster().shards())
                 .allSatisfy(shard -> assertThat(shard.replicas()).containsExactly("node2"));
-        assertThat(cluster.node("node2").disk().resolve("store")).isEmptyDirectory();
+        assertThat(cluster.node("node2").disk().resolve("store").toFile().list())
+                .containsExactly("identity");
     }
 }

@@ -100,6 +100,24 @@ class UpAndDownIT {
     }
 
     @Test
+    void theOnlyNodeIsReplacedAndTheCommandOutlivesIt() throws IOException {
+        succeed(
+                "up",
+                "--dir",
+                directory,
+                "--port",
+                ports.first(),
+                "--nodes",
+                1,
+                "--set",
+                "cluster.shards=1",
+                "--set",
+                "cluster.placement-groups=2");
+
+        succeed("nodes", "replace", "node1", "--wait", "--dir", directory);
+    }
+
+    @Test
     void aCopyIsNotUpWhileTheOriginalHasItsPorts() throws IOException {
         Path copy = parent.resolve("copy");
         succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");

@@ -4,7 +4,9 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.http.Timeouts;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -22,10 +24,12 @@ final class Connection {
     int timeoutSeconds = (int) Timeouts.DEFAULT.total().toSeconds();
 
     Tallyhouse open() throws IOException {
+        return open(cluster.urls());
+    }
+
+    Tallyhouse open(List<URI> urls) throws IOException {
         return Tallyhouse.connect(
-                cluster.urls(),
-                new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)),
-                cluster.trust());
+                urls, new Timeouts(Timeouts.DEFAULT.failover(), Duration.ofSeconds(timeoutSeconds)), cluster.trust());
     }
 
     void asAdmin(Action<Admin> action) throws IOException, InterruptedException {

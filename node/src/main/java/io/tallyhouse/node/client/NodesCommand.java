@@ -2,13 +2,17 @@ package io.tallyhouse.node.client;
 
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.node.config.Members;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -75,12 +79,21 @@ public final class NodesCommand extends ClientCommand {
     }
 
     private void add(Optional<Path> config, Optional<String> replaces) throws IOException, InterruptedException {
-        connection.asAdmin(admin -> {
-            Consumer<ClusterNode> admit = node -> admin.addNode(Members.toRequest(node, replaces));
-            String id = config.isPresent() ? admit(config.get(), admit) : addLocal(admit);
-            print(Map.of("id", id));
-            waiting.until(admin, status -> status.node(id).isPresent());
-        });
+        List<URI> urls = new ArrayList<>(connection.cluster.urls());
+        String token = connection.cluster.adminToken();
+        String id;
+        try (Tallyhouse house = connection.open()) {
+            Consumer<ClusterNode> admit = node -> {
+                house.admin(token).addNode(Members.toRequest(node, replaces));
+                urls.add(node.url());
+            };
+            id = config.isPresent() ? admit(config.get(), admit) : addLocal(admit);
+        }
+        print(Map.of("id", id));
+        // The node that is replaced may be the only other one that this command knows, and it ends.
+        try (Tallyhouse house = connection.open(urls)) {
+            waiting.until(house.admin(token), status -> status.node(id).isPresent());
+        }
     }
 
     private static String admit(Path file, Consumer<ClusterNode> admit) throws IOException {
