@@ -29,4 +29,4 @@ rolled back, outside the machines, could tell the two apart. Making every restar
 that is restored with its running process never restarts.
 
 The same holds when A and B are both rolled back and rebooted, beside C: all three answer, and all their state is that of a history in
-which A and B lost power before the write. Refusing that would stop every cluster after a power cut.
+which A and B lost power before the write. Refusing that would stop every cluster after a power cut. `TracelessRollbackTest` shows both losses.
