@@ -104,6 +104,7 @@ final class Node implements AutoCloseable {
     private NettyTransport start(boolean vouched) throws IOException, InterruptedException {
         String id = config.self().id();
         DataDirectory directory = own(DataDirectory.open(config.directory(), id));
+        Ballast.adjust(config.directory(), config.directory().toFile().getUsableSpace());
         // They are opened last, perhaps after a long wait for the other nodes.
         PortRange.checkFree(config.httpListenAddress());
         PortRange.checkFree(config.s3ListenAddress());

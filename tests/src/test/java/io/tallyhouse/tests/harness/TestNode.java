@@ -148,7 +148,7 @@ public final class TestNode {
     }
 
     public static void copy(Path tree, Path to) throws IOException {
-        run("cp", "-Rp", tree.toString(), to.toString());
+        run("cp", "-Rp", "--sparse=always", tree.toString(), to.toString());
     }
 
     public static void delete(Path tree) throws IOException {
