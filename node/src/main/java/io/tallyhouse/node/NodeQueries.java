@@ -61,11 +61,8 @@ final class NodeQueries implements AutoCloseable {
                     id,
                     engine,
                     new LocalSubmitters(self, security),
-                    () -> !disk.isBad()
-                            && cluster.map()
-                                    .node(id)
-                                    .filter(ClusterNode::isActive)
-                                    .isPresent(),
+                    () -> cluster.map().node(id).filter(ClusterNode::isActive).isPresent(),
+                    disk,
                     metrics);
         }
     }

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.queries.QueryService.Place;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.Engine;
@@ -44,12 +45,18 @@ public final class Queries implements QueryService, AutoCloseable {
     /**
      * @param engine is closed with the worker
      * @param accepting false while the node should take no new query
+     * @param disk of the engine
      */
     public void startWorker(
-            String node, Engine engine, Submitters submitters, BooleanSupplier accepting, MeterRegistry metrics) {
+            String node,
+            Engine engine,
+            Submitters submitters,
+            BooleanSupplier accepting,
+            DiskHealth disk,
+            MeterRegistry metrics) {
         Workshop workshop = new Workshop(ledger, engine, submitters, results, metrics);
         Tidier tidier = new Tidier(workshop, lifetimes, clock);
-        worker = Optional.of(Worker.start(node, workshop, tidier, accepting, settings));
+        worker = Optional.of(Worker.start(node, workshop, tidier, accepting, disk, settings));
     }
 
     public int runningHere() {

@@ -5,6 +5,7 @@ import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
@@ -25,6 +26,9 @@ final class Worker implements AutoCloseable {
     /** It carries progress one way and cancellations the other. */
     private static final Duration BEAT = Duration.ofMillis(300);
 
+    /** A rerun may cost hours, so queries wait this long for a bad disk before their leases are left to end. */
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(30);
+
     private static final Duration RIGHTS_CHECK = Duration.ofSeconds(2);
 
     /** Enough for a crash of each of three nodes in turn. A worker that is stopped hands its queries back. */
@@ -36,6 +40,7 @@ final class Worker implements AutoCloseable {
     private final Workshop workshop;
     private final Tidier tidier;
     private final BooleanSupplier accepting;
+    private final DiskHealth disk;
     private final int slots;
     private final Duration lease;
     private final Map<Run, Thread> runs = new ConcurrentHashMap<>();
@@ -45,17 +50,30 @@ final class Worker implements AutoCloseable {
     private long nextBeatNanos = System.nanoTime();
     private long nextRightsCheckNanos = System.nanoTime();
 
-    private Worker(String node, Workshop workshop, Tidier tidier, BooleanSupplier accepting, Settings settings) {
+    private Worker(
+            String node,
+            Workshop workshop,
+            Tidier tidier,
+            BooleanSupplier accepting,
+            DiskHealth disk,
+            Settings settings) {
         this.node = node;
         this.workshop = workshop;
         this.tidier = tidier;
         this.accepting = accepting;
+        this.disk = disk;
         this.slots = settings.get(QuerySettings.SLOTS);
         this.lease = settings.get(QuerySettings.LEASE);
     }
 
-    static Worker start(String node, Workshop workshop, Tidier tidier, BooleanSupplier accepting, Settings settings) {
-        Worker worker = new Worker(node, workshop, tidier, accepting, settings);
+    static Worker start(
+            String node,
+            Workshop workshop,
+            Tidier tidier,
+            BooleanSupplier accepting,
+            DiskHealth disk,
+            Settings settings) {
+        Worker worker = new Worker(node, workshop, tidier, accepting, disk, settings);
         workshop.metrics().gauge("tallyhouse.queries.running", worker, Worker::running);
         worker.thread.start();
         return worker;
@@ -122,6 +140,10 @@ final class Worker implements AutoCloseable {
     }
 
     private void step(boolean woken) {
+        if (disk.oldestUnfinished().compareTo(DISK_PATIENCE) >= 0) {
+            runs.forEach(Worker::stop);
+            return;
+        }
         if (System.nanoTime() - nextRightsCheckNanos >= 0) {
             nextRightsCheckNanos = System.nanoTime() + RIGHTS_CHECK.toNanos();
             runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked));
@@ -187,7 +209,7 @@ final class Worker implements AutoCloseable {
 
     /** No query is preempted, so some slots are kept from tenants that already have one. */
     private Room room() {
-        int free = accepting.getAsBoolean() ? slots - running() : 0;
+        int free = accepting.getAsBoolean() && !disk.isBad() ? slots - running() : 0;
         if (free <= 0) {
             return Room.FOR_NOBODY;
         }

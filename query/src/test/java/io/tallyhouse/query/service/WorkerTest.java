@@ -17,6 +17,7 @@ import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.access.TenantRole;
@@ -31,7 +32,10 @@ import io.tallyhouse.replication.MemoryGroups;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,9 @@ class WorkerTest {
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final QueryLedger ledger = new QueryLedger(groups);
     private final List<ByteString> released = new CopyOnWriteArrayList<>();
+
+    private final AtomicLong diskNanos = new AtomicLong();
+    private final DiskHealth disk = new DiskHealth(diskNanos::get);
 
     @AutoClose
     private final Queries queries = new Queries(ledger, store, groups.clock(), Settings.DEFAULTS);
@@ -192,6 +199,32 @@ class WorkerTest {
         return await().until(() -> ledger.find(id).getQuery(), query -> !QueryStates.isOpen(query));
     }
 
+    @Test
+    void aWorkerWhoseDiskHangsGivesItsQueryUp() {
+        QueryId id = submit();
+        AtomicBoolean stopped = new AtomicBoolean();
+        CompletableFuture<DiskHealth.Io> hang = new CompletableFuture<>();
+        startWorker(_ -> {
+            if (stopped.get()) {
+                return ONE_ROW_CHANGED;
+            }
+            try {
+                hang.complete(disk.begin());
+                diskNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+                Thread.sleep(Duration.ofDays(1));
+                return ONE_ROW_CHANGED;
+            } finally {
+                stopped.set(true);
+            }
+        });
+        await().untilTrue(stopped);
+
+        groups.advance(Duration.ofMinutes(10));
+        hang.join().close();
+
+        assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+    }
+
     private void startWorker(Script script) {
         startWorker(queries, script);
     }
@@ -220,6 +253,6 @@ class WorkerTest {
             @Override
             public void confirm(Query query) {}
         };
-        node.startWorker("node", engine, anyone, () -> true, new SimpleMeterRegistry());
+        node.startWorker("node", engine, anyone, () -> true, disk, new SimpleMeterRegistry());
     }
 }
