@@ -35,6 +35,13 @@
     </dependency>
     <dependency>
       <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
