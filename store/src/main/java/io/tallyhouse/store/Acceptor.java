@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Pact;
@@ -80,7 +81,7 @@ final class Acceptor {
 
     CompletableFuture<Response> prepare(Prepare prepare) {
         if (prepare.getCreating()) {
-            disk.space().requireRoom();
+            disk.space().requireRoom(prepare.getKeysList().stream().allMatch(Acceptor::isResult));
         }
         List<String> keys = prepare.getKeysList();
         long ballot = prepare.getBallot();
@@ -156,9 +157,13 @@ final class Acceptor {
             return proposal;
         }
         Blocks.requireIntact(proposal.getKey(), 0, proposal.getPayload().getBlocks());
-        return disk.space().hasRoom(proposal.getCompleting())
+        return disk.space().hasRoom(proposal.getCompleting() || isResult(proposal.getKey()))
                 ? proposal
                 : proposal.toBuilder().clearPayload().build();
+    }
+
+    private static boolean isResult(String key) {
+        return key.startsWith(ObjectStore.QUERY_RESULTS);
     }
 
     private long promised(String key) {

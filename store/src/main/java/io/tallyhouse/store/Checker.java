@@ -23,6 +23,7 @@ final class Checker {
     private static final class Question {
         final String key;
         Optional<Write> answer = Optional.empty();
+        boolean hasCopy;
 
         Question(String key) {
             this.key = key;
@@ -47,10 +48,23 @@ final class Checker {
         return check(keys, tally -> tally.isDecided() && tally.hasEnoughCopies());
     }
 
+    /** What has been decided, but nothing for a write of which every holder says that it has no intact copy. */
+    List<Optional<Write>> intact(List<String> keys) {
+        return Lists.transform(
+                ask(
+                        keys,
+                        tally -> tally.isDecided() && (tally.write().isEmpty() || tally.hasCopy() || tally.isOfAll())),
+                question -> question.answer.filter(_ -> question.hasCopy));
+    }
+
     private List<Optional<Write>> check(List<String> keys, Predicate<Tally> sure) {
+        return Lists.transform(ask(keys, sure), question -> question.answer);
+    }
+
+    private List<Question> ask(List<String> keys, Predicate<Tally> sure) {
         List<Question> questions = new ArrayList<>(Lists.transform(keys, Question::new));
         answerAll(questions, sure);
-        return Lists.transform(questions, question -> question.answer);
+        return questions;
     }
 
     private void answerAll(List<Question> questions, Predicate<Tally> sure) {
@@ -79,6 +93,7 @@ final class Checker {
                 Tally tally = Tally.of(replies.answers(), position, holders);
                 if (sure.test(tally)) {
                     question.answer = tally.write();
+                    question.hasCopy = tally.hasCopy();
                     continue;
                 }
                 left.add(question);

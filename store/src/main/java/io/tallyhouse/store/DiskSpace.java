@@ -38,17 +38,17 @@ final class DiskSpace {
         return !hasRoom(false);
     }
 
-    /** A copy without which a write cannot be read may take half of the reserve. */
-    boolean hasRoom(boolean completing) {
-        return usableBytes >= (completing ? reservedBytes / 2 : reservedBytes);
+    /** What readers wait for may take half of the reserve: a copy that completes a write, or a small result. */
+    boolean hasRoom(boolean forReads) {
+        return usableBytes >= (forReads ? reservedBytes / 2 : reservedBytes);
     }
 
     void requireRoom() {
         requireRoom(false);
     }
 
-    void requireRoom(boolean completing) {
-        if (!hasRoom(completing)) {
+    void requireRoom(boolean forReads) {
+        if (!hasRoom(forReads)) {
             throw FULL.because("the disk is full");
         }
     }

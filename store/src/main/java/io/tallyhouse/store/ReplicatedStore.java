@@ -30,12 +30,14 @@ final class ReplicatedStore implements ObjectStore {
     private final Offers offers;
     private final Checker checker;
     private final Lister lister;
+    private final Losses losses;
 
     ReplicatedStore(Coordinator coordinator) {
         this.coordinator = coordinator;
         this.offers = new Offers(coordinator);
         this.checker = new Checker(coordinator);
         this.lister = new Lister(coordinator, checker);
+        this.losses = new Losses(coordinator);
     }
 
     @Override
@@ -65,6 +67,11 @@ final class ReplicatedStore implements ObjectStore {
     }
 
     @Override
+    public boolean hasLostNothingFrom(long writtenAtMs) {
+        return losses.areRuledOutFor(writtenAtMs);
+    }
+
+    @Override
     public List<Optional<StoredObject>> statAll(List<String> keys) {
         return lookUp(keys, checker::safelyStored);
     }
@@ -72,6 +79,11 @@ final class ReplicatedStore implements ObjectStore {
     @Override
     public List<Optional<StoredObject>> findAll(List<String> keys) {
         return lookUp(keys, checker::decided);
+    }
+
+    @Override
+    public List<Optional<StoredObject>> findIntact(List<String> keys) {
+        return lookUp(keys, checker::intact);
     }
 
     @Override

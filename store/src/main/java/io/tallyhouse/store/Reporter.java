@@ -75,6 +75,7 @@ final class Reporter {
         }
         return Response.newBuilder()
                 .setReport(report)
+                .setUnsureThrough(state.getUnsureThrough())
                 .setClock(coordinator.ballots().next())
                 .build();
     }

@@ -114,6 +114,9 @@ class DiskUseTest extends ThreeNodeTest {
 
         assertThat(cluster.metric("c", "store.disk.full")).isEqualTo(1);
         assertThat(cluster.read("a", object)).isEqualTo(bytes(1, size));
+        StoredObject result = cluster.put("a", ObjectStore.QUERY_RESULTS + "page", bytes(2, SMALL));
+        assertThat(cluster.read("c", result)).isEqualTo(bytes(2, SMALL));
+        assertFails(Failure.UNAVAILABLE, "disk is full", () -> cluster.put("a", "refused", bytes(2, SMALL)));
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
@@ -188,9 +189,11 @@ class RepairTest extends ThreeNodeTest {
                 () -> caller.read(object, 0, SMALL).readAllBytes());
         assertFails(Failure.UNAVAILABLE, "too few intact copies", () -> caller.stat("k"));
         assertThat(cluster.metric("a", "store.copies.wanted.age.seconds")).isPositive();
+        assertThat(cluster.via("a").findIntact(List.of("k"))).containsExactly(Optional.empty());
 
         assertThat(cluster.put("a", "k", bytes(1, SMALL))).isEqualTo(object);
         assertThat(cluster.read("b", object)).isEqualTo(bytes(1, SMALL));
+        assertThat(cluster.via("a").findIntact(List.of("k"))).containsExactly(Optional.of(object));
     }
 
     private void flipByte(String node, long position) throws IOException {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A commit in the form that the shard lands: a header, and file changes that can be checked in any order. Making one
@@ -57,9 +58,9 @@ final class CommitPlan {
     }
 
     /** Completes the files that are known to have existed, which is all that a check at index zero claims. */
-    void acceptKnownUploads() {
+    void acceptKnownUploads(Predicate<KnownUpload> trusted) {
         for (KnownUpload upload : commit.getKnownUploadsList()) {
-            Addition.Builder addition = unchecked.remove(upload.getPath());
+            Addition.Builder addition = trusted.test(upload) ? unchecked.remove(upload.getPath()) : null;
             if (addition != null) {
                 addition.setWrittenWallMs(upload.getWrittenAtMs())
                         .getFileBuilder()

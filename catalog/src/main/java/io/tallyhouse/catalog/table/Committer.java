@@ -173,7 +173,7 @@ final class Committer implements Commits {
         if (repeated) {
             rechecks.requireUnknown(table, plan.uncheckedFiles());
         } else {
-            plan.acceptKnownUploads();
+            plan.acceptKnownUploads(store::mayTrust);
         }
         List<FileChanges.Addition.Builder> unchecked = plan.uncheckedFiles();
         boolean checksNames = reusedNames.mayConcern(table, commit, repeated);

@@ -7,6 +7,7 @@ import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.MetadataObject;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
@@ -22,6 +23,10 @@ import java.util.stream.Gatherers;
 record StoreChecks(ObjectStore store) {
     private static final int KEYS_PER_CALL = 1_000;
     private static final int FOOTERS_AT_ONCE = 8;
+
+    boolean mayTrust(KnownUpload upload) {
+        return store.hasLostNothingFrom(upload.getWrittenAtMs());
+    }
 
     /** Gives each file the write id and time that the store reports. */
     void completeFiles(TableId table, List<Addition.Builder> files) {

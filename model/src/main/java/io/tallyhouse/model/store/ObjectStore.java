@@ -52,6 +52,11 @@ public interface ObjectStore {
         return HomeGroups.ALL;
     }
 
+    /** Whether an upload of this time may be trusted to have outlived lost disks, without a look-up. It never blocks. */
+    default boolean hasLostNothingFrom(long writtenAtMs) {
+        return true;
+    }
+
     /** One answer a key, in order. An object that is reported is safe to commit. */
     List<Optional<StoredObject>> statAll(List<String> keys);
 
@@ -66,6 +71,11 @@ public interface ObjectStore {
 
     default Optional<StoredObject> find(String key) {
         return findAll(List.of(key)).getFirst();
+    }
+
+    /** The same for an audit, which gets nothing for an object whose copies are all known to be damaged or gone. */
+    default List<Optional<StoredObject>> findIntact(List<String> keys) {
+        return findAll(keys);
     }
 
     /** Checksummed bytes of exactly this write, from any copy; {@code NOT_FOUND} if it has been deleted. */

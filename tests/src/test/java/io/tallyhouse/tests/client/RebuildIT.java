@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tallyhouse.client.Admin.PartRebuild;
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -40,6 +41,7 @@ class RebuildIT {
     private TestNode second;
     private Tenant tenant;
     private Table events;
+    private Commit unsent;
     private TenantCredentials lostTenant;
     private Table lostTable;
     private StorageKeys lostKeys;
@@ -65,6 +67,7 @@ class RebuildIT {
 
         cluster.node("node3").kill();
         LongStream.rangeClosed(KEPT_COMMITS + 1, ALL_COMMITS).forEach(id -> events.append(Events.rows(id)));
+        unsent = Commit.append(events.write(Events.rows(-1)));
         tenant.dropTable(DROPPED);
         lostTenant = cluster.newTenant();
         lostTable = Events.create(tenant, "again");
@@ -105,12 +108,22 @@ class RebuildIT {
                 .contains("node3");
         awaitAllWell();
 
+        // Its upload receipt is from before the loss.
+        assertThatThrownBy(() -> events.commit(unsent)).hasMessageContaining("is missing");
         Run check = run("check");
         assertThat(check.exitCode()).isOne();
         assertThat(check.out().lines().filter(line -> line.contains("MISSING")))
                 .as("%s", check)
                 .hasSize(ALL_COMMITS - KEPT_COMMITS);
         assertThat(events.append(Events.rows(0))).isGreaterThan(ALL_COMMITS);
+
+        for (TestNode node : cluster.nodes()) {
+            node.kill();
+            MoreFiles.deleteDirectoryContents(node.disk().resolve("store/packs"), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        cluster.restartAndSettle();
+        assertThat(run("check").out().lines().filter(line -> line.contains("MISSING")))
+                .hasSize(ALL_COMMITS + 1);
     }
 
     private void startAndSeeStopped(List<String> parts) throws Exception {

@@ -100,7 +100,7 @@ public final class Audit {
             }
             Optional<TableId> owner = TableId.owningKey(object.key()).filter(this::exists);
             // A table's last sweep deletes its objects before its rows, so this one may have gone in between.
-            if (owner.isEmpty() && store.stat(object.key()).isPresent()) {
+            if (owner.isEmpty() && store.find(object.key()).isPresent()) {
                 findings.objects.increment();
                 findings.report(Problem.Kind.LEAKED, object.key(), "it belongs to no table");
             }

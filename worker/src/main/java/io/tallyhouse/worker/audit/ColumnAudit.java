@@ -35,7 +35,7 @@ record ColumnAudit(Tables tables, ObjectStore store, TableId table, Findings fin
         try {
             stored = Footers.columns(store, file);
         } catch (RequestException unread) {
-            // It has been collected meanwhile, or is damaged, which the store's scrub reports.
+            // It has been collected meanwhile, or is damaged, which the audit of objects then reports.
             return Optional.empty();
         }
         try {

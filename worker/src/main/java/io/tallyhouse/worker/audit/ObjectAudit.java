@@ -25,8 +25,8 @@ record ObjectAudit(Catalog catalog, ObjectStore store, TableId table, Findings f
         String before = "";
         Iterable<KnownObject> rows = Pages.keyed("", row -> row.version().key(), after -> rowsAfter(after));
         for (List<KnownObject> page : Iterables.partition(rows, Pages.SIZE)) {
-            List<Optional<StoredObject>> stored =
-                    store.statAll(page.stream().map(row -> row.version().key()).toList());
+            List<Optional<StoredObject>> stored = store.findIntact(
+                    page.stream().map(row -> row.version().key()).toList());
             for (int index = 0; index < page.size(); index++) {
                 ObjectVersion version = page.get(index).version();
                 boolean present = stored.get(index).map(StoredObject::version).equals(Optional.of(version));
@@ -58,7 +58,7 @@ record ObjectAudit(Catalog catalog, ObjectStore store, TableId table, Findings f
             page.stream().filter(object -> unknown.contains(object.key())).forEach(object -> {
                 if (object.writtenAtMs() >= sweptBeforeMs) {
                     findings.unsweptObjects.increment();
-                } else if (store.stat(object.key()).equals(Optional.of(object))) {
+                } else if (store.find(object.key()).equals(Optional.of(object))) {
                     // The collector deletes an object before its row, so one that outlives its row was not collected.
                     findings.report(Problem.Kind.LEAKED, object.key(), "a sweep should have deleted it");
                 }

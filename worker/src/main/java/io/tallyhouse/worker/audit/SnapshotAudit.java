@@ -93,7 +93,7 @@ record SnapshotAudit(Catalog catalog, ObjectStore store, InstantSource clock, Ta
 
     private void checkFiles(Iterable<FileEntry> files, long newestSnapshot, Consumer<FileEntry> each) {
         for (List<FileEntry> page : Iterables.partition(files, Pages.SIZE)) {
-            List<Optional<StoredObject>> stored = store.statAll(page.stream()
+            List<Optional<StoredObject>> stored = store.findIntact(page.stream()
                     .map(file -> TablePaths.key(table, file.getPath()))
                     .toList());
             List<StoredObject> current = new ArrayList<>();

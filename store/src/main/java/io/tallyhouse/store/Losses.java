@@ -1,0 +1,53 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Standing;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Tells from memory whether an acknowledged write may have been lost. That takes a group without a majority, and then
+ * an operator's word. It asks the holders only while it is being asked itself.
+ */
+final class Losses {
+    private static final long ASK_EVERY_NANOS = 500_000_000;
+    /** Less than the time for which a group is stopped before it can be rebuilt. */
+    private static final long MEMORY_NANOS = 2_000_000_000;
+
+    private final Coordinator coordinator;
+    private final AtomicLong askedNanos = new AtomicLong(System.nanoTime() - ASK_EVERY_NANOS);
+    private final AtomicLong unsureThrough = new AtomicLong();
+    private volatile long wholeAtNanos = System.nanoTime() - MEMORY_NANOS;
+
+    Losses(Coordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    boolean areRuledOutFor(long writtenAtMs) {
+        long nowNanos = System.nanoTime();
+        long lastNanos = askedNanos.get();
+        if (nowNanos - lastNanos >= ASK_EVERY_NANOS && askedNanos.compareAndSet(lastNanos, nowNanos)) {
+            ask(nowNanos);
+        }
+        return nowNanos - wholeAtNanos < MEMORY_NANOS
+                && TimeUnit.MILLISECONDS.toNanos(writtenAtMs) > unsureThrough.get();
+    }
+
+    private void ask(long nowNanos) {
+        Placement placement = coordinator.placement();
+        Map<String, Response> current = new ConcurrentHashMap<>();
+        for (String node : placement.nodes()) {
+            var _ = coordinator.peers().call(node, RollCall.question()).thenAccept(answer -> {
+                unsureThrough.accumulateAndGet(answer.getUnsureThrough(), Math::max);
+                if (answer.getReport().getStanding() == Standing.CURRENT) {
+                    current.put(node, answer);
+                }
+                if (placement.isCoveredBy(current)) {
+                    wholeAtNanos = nowNanos;
+                }
+            });
+        }
+    }
+}
