@@ -11,4 +11,4 @@ The first version made the file only if it was missing, and failed on a real ful
 
 It costs 64 MiB for each node, and covers only the filesystem of `node.directory` itself. A disk that fills up twice with no start in between has no file left.
 
-`BallastTest` shows the rule. A real full filesystem needs root, so no test of the build has one.
+`BallastTest` shows the rule. By hand, a node of a small cluster then started and served on an ext4 image with no free block. That needs root, so no test of the build does it, and we did not try a node with a large index.
