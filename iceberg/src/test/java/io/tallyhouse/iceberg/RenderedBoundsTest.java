@@ -184,7 +184,7 @@ class RenderedBoundsTest {
                         null,
                         Map.of(1, 2L),
                         Map.of(1, 0L),
-                        null,
+                        Map.of(1, 0L),
                         Map.of(1, Conversions.toByteBuffer(type, lower)),
                         Map.of(1, Conversions.toByteBuffer(type, upper))));
         if (spec.isPartitioned()) {

@@ -25,6 +25,27 @@ public final class TrustedMetrics {
         return trusted;
     }
 
+    /**
+     * The file as an engine may see it. Engines take floats whose NaNs are not counted for floats with none, and would
+     * delete the whole file, or give its greatest value, by bounds that leave them out.
+     */
+    public static FileEntry withoutBoundsThatHideNans(FileEntry file) {
+        if (file.getColumnsList().stream().noneMatch(TrustedMetrics::hidesNans)) {
+            return file;
+        }
+        FileEntry.Builder shown = file.toBuilder().clearColumns();
+        file.getColumnsList()
+                .forEach(column -> shown.addColumns(
+                        hidesNans(column)
+                                ? column.toBuilder().clearLower().clearUpper().build()
+                                : column));
+        return shown.build();
+    }
+
+    private static boolean hidesNans(ColumnMetrics column) {
+        return column.getOrder() == BoundOrder.FLOATING_POINT && !column.hasNanCount();
+    }
+
     private static boolean hasSoundBounds(FileEntry file, ColumnMetrics column, Type type) {
         BoundOrder order = column.getOrder();
         // Replacing a table can give a field id to a column of another type.

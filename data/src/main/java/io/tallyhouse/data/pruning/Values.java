@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 record Values(boolean mayBeNull, Nans nans, @Nullable Span span) {
     enum Nans {
         NONE,
+        /** Nothing says, and the span is open or only our own reader asks. */
         UNCOUNTED,
+        /** A file or partition that engines are given has some, or does not count them. */
         SOME
     }
 
@@ -49,10 +51,10 @@ record Values(boolean mayBeNull, Nans nans, @Nullable Span span) {
                 && column.hasValueCount()
                 && column.getNullCount() + column.getNanCount() == column.getValueCount();
         boolean isFloating = type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
-        Nans withoutCount = isFloating && !hasNoOthers && !column.hasNanCount() ? Nans.UNCOUNTED : Nans.NONE;
+        boolean mayHaveNans = column.hasNanCount() ? column.getNanCount() > 0 : isFloating && !hasNoOthers;
         return new Values(
                 !column.hasNullCount() || column.getNullCount() > 0,
-                column.getNanCount() > 0 ? Nans.SOME : withoutCount,
+                mayHaveNans ? Nans.SOME : Nans.NONE,
                 hasNoOthers
                         ? null
                         : new Span(

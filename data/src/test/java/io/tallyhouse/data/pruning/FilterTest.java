@@ -111,7 +111,9 @@ class FilterTest {
 
     @Test
     void keepsAFileWhoseStatisticsAreFaulty() {
-        FileEntry.Builder sound = file("double", 1.0, 2.0);
+        FileEntry.Builder uncounted = file("double", 1.0, 2.0);
+        FileEntry.Builder sound = uncounted.clone();
+        sound.getColumnsBuilder(0).setNanCount(0);
         FileEntry.Builder halfBounded = sound.clone();
         halfBounded.getColumnsBuilder(0).clearUpper();
         FileEntry.Builder withNan = sound.clone();
@@ -126,8 +128,8 @@ class FilterTest {
                 .isTrue();
         assertThat(filter("double", lessThan("v", 0.5)).files().test(halfBounded.build()))
                 .isTrue();
-        assertThat(filter("double", greaterThan("v", 2.5)).files().test(withNan.build()))
-                .isTrue();
+        assertThat(List.of(withNan.build(), uncounted.build()))
+                .allMatch(filter("double", greaterThan("v", 2.5)).files());
         assertThat(filter("long", equal("v", 5))
                         .files()
                         .test(file("long", 9L, 1L).build()))

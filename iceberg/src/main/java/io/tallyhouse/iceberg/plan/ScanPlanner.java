@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.data.deletes.DeleteIndex;
 import io.tallyhouse.data.deletes.KeyBounds;
+import io.tallyhouse.data.pruning.TrustedMetrics;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
@@ -205,7 +206,7 @@ public final class ScanPlanner {
         List<PlanPage.Task> tasks = new ArrayList<>();
         for (FileEntry entry : page.getFilesList()) {
             if (entry.getKind() == FileKind.DATA) {
-                DataFile file = FileEntries.toDataFile(table, layout, entry);
+                DataFile file = FileEntries.toDataFile(table, layout, TrustedMetrics.withoutBoundsThatHideNans(entry));
                 tasks.add(new PlanPage.Task(
                         wanted.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(wanted),
                         found.of(entry, layout.schema())));

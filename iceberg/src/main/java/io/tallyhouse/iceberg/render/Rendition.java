@@ -99,7 +99,7 @@ final class Rendition {
 
     ContentFile<?> file(FileEntry entry) {
         requireExact(entry);
-        List<ColumnMetrics> columns = entry.getColumnsList().stream()
+        List<ColumnMetrics> columns = TrustedMetrics.withoutBoundsThatHideNans(entry).getColumnsList().stream()
                 .map(column -> shown(entry, column))
                 .toList();
         ContentFile<?> file = files.of(
