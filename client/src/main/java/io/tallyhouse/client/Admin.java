@@ -127,7 +127,8 @@ public final class Admin {
 
     public QueryStatus cancelQuery(String tenant, String queryId) {
         return Json.as(
-                QueryStatus.class, rest.send("DELETE", TENANTS.to(tenant, "queries", queryId), null, Resend.FREELY));
+                QueryStatus.class,
+                rest.send("DELETE", TENANTS.to(tenant, "queries", queryId), null, Resend.REPEATABLE));
     }
 
     /**
@@ -148,7 +149,7 @@ public final class Admin {
 
     /** Its snapshot's files may then be collected under whoever is reading them. */
     public void endPin(String tenant, String pinId) {
-        rest.send("DELETE", TENANTS.to(tenant, "pins", pinId), null, Resend.FREELY);
+        rest.send("DELETE", TENANTS.to(tenant, "pins", pinId), null, Resend.REPEATABLE);
     }
 
     public ClusterStatus cluster() {
@@ -168,25 +169,25 @@ public final class Admin {
 
     /** This and the other changes return once they are decided; {@link #cluster} shows how far they have come. */
     public void addNode(NewNode node) {
-        rest.send("POST", NODES, node, Resend.FREELY);
+        rest.send("POST", NODES, node, Resend.REPEATABLE);
     }
 
     public void drainNode(String id) {
-        rest.send("POST", NODES.to(id, "drain"), null, Resend.FREELY);
+        rest.send("POST", NODES.to(id, "drain"), null, Resend.REPEATABLE);
     }
 
     public void resumeNode(String id) {
-        rest.send("POST", NODES.to(id, "resume"), null, Resend.FREELY);
+        rest.send("POST", NODES.to(id, "resume"), null, Resend.REPEATABLE);
     }
 
     /** Drains it first. Its id cannot be used again. */
     public void removeNode(String id) {
-        rest.send("DELETE", NODES.to(id), null, Resend.FREELY);
+        rest.send("DELETE", NODES.to(id), null, Resend.REPEATABLE);
     }
 
     /** Promises that the node's disk is no old copy. If it is one, acknowledged writes can be lost. */
     public void vouchFor(String id) {
-        rest.send("POST", NODES.to(id, "vouch"), null, Resend.FREELY);
+        rest.send("POST", NODES.to(id, "vouch"), null, Resend.REPEATABLE);
     }
 
     /**
@@ -208,7 +209,7 @@ public final class Admin {
         Map<String, Long> lastWrites =
                 plan.stream().collect(Collectors.toMap(PartRebuild::part, PartRebuild::lastWriteMs));
         return parts(rest.allowing(REBUILD_TIME)
-                .send("POST", ADMIN.to("rebuild"), Map.of("confirmed-last-write-ms", lastWrites), Resend.FREELY));
+                .send("POST", ADMIN.to("rebuild"), Map.of("confirmed-last-write-ms", lastWrites), Resend.REPEATABLE));
     }
 
     private static List<PartRebuild> parts(JsonNode reply) {
@@ -220,7 +221,7 @@ public final class Admin {
 
     /** Adds shards until there are this many. */
     public void setShardCount(int count) {
-        rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.FREELY);
+        rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.REPEATABLE);
     }
 
     /** Audits the catalog against the store while it serves, reporting each problem when it is found. */

@@ -7,7 +7,6 @@ import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.Map;
@@ -27,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class Pin implements AutoCloseable {
     static final Duration FIRST_LEASE = Duration.ofSeconds(45);
 
+    private static final long LONGEST_RETRY_MS = 2000;
     private static final Logger LOG = LoggerFactory.getLogger(Pin.class);
 
     private final Rest rest;
@@ -36,6 +36,7 @@ public final class Pin implements AutoCloseable {
     private final Duration lease;
     private final Storage storage;
     private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile long renewedAtNanos = System.nanoTime();
 
     private Pin(Rest rest, Route tenant, JsonNode reply, Duration lease) {
         this.rest = rest;
@@ -63,6 +64,11 @@ public final class Pin implements AutoCloseable {
 
     public long snapshotId() {
         return snapshotId;
+    }
+
+    /** False once it is closed or known to have ended, and while its last renewal is older than its lease. */
+    public boolean isHeld() {
+        return closed.getCount() > 0 && System.nanoTime() - renewedAtNanos < lease.toNanos();
     }
 
     public FileListing files() {
@@ -99,31 +105,44 @@ public final class Pin implements AutoCloseable {
     }
 
     private JsonNode renew() {
-        return rest.send("POST", route.to("renew"), Map.of("lease-seconds", lease.toSeconds()), Resend.FREELY);
+        long askedAtNanos = System.nanoTime();
+        JsonNode reply =
+                rest.send("POST", route.to("renew"), Map.of("lease-seconds", lease.toSeconds()), Resend.FREELY);
+        renewedAtNanos = askedAtNanos;
+        return reply;
     }
 
-    /** A third of the lease apart, so that one renewal can fail altogether. */
+    /** A third of the lease apart, and soon again after a failure, so that any moment of the lease can save it. */
     private void keepAlive() {
+        long pauseMs = lease.toMillis() / 3;
         try {
-            while (!closed.await(lease.toMillis() / 3, TimeUnit.MILLISECONDS)
+            while (!closed.await(pauseMs, TimeUnit.MILLISECONDS)
                     && !rest.nodes().isClosed()) {
-                tryToRenew();
+                pauseMs = tryToRenew() ? lease.toMillis() / 3 : Math.min(lease.toMillis() / 30, LONGEST_RETRY_MS);
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void tryToRenew() {
+    private boolean tryToRenew() {
         try {
             renew();
+            return true;
         } catch (RequestException failed) {
             if (closed.getCount() > 0) {
                 LOG.warn("Pin {} was not renewed: {}", id, failed.getMessage());
             }
-            if (failed.failure() != Failure.UNAVAILABLE) {
+            boolean mayPass = switch (failed.failure()) {
+                case UNAVAILABLE -> true;
+                // As while a tenant is suspended.
+                case UNAUTHENTICATED, FORBIDDEN -> isHeld();
+                default -> false;
+            };
+            if (!mayPass) {
                 closed.countDown();
             }
+            return false;
         }
     }
 }

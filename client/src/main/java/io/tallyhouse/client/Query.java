@@ -52,7 +52,10 @@ public final class Query {
         return latest;
     }
 
-    /** Waits for the end, through any outage of the cluster, and throws if the query failed or was cancelled. */
+    /**
+     * Waits for the end, through any outage of the cluster, and throws if the query failed or was cancelled. If the wait
+     * itself fails, as on an interrupt, the failure is {@code UNKNOWN}.
+     */
     public QueryStatus.Result await() {
         return await(LONG_WAIT, _ -> {});
     }
@@ -67,7 +70,9 @@ public final class Query {
             } catch (RequestException failed) {
                 if (failed.failure() != Failure.UNAVAILABLE
                         || Thread.currentThread().isInterrupted()) {
-                    throw failed;
+                    throw Failure.UNKNOWN.because(
+                            "query %s may go on, and change what it names: %s".formatted(id(), failed.getMessage()),
+                            failed);
                 }
             }
         }
@@ -76,7 +81,7 @@ public final class Query {
 
     /** Does nothing to a query that has ended. It is a {@code CONFLICT} once a write has begun to commit. */
     public QueryStatus cancel() {
-        latest = Json.as(QueryStatus.class, rest.send("DELETE", route, null, Resend.FREELY));
+        latest = Json.as(QueryStatus.class, rest.send("DELETE", route, null, Resend.REPEATABLE));
         return latest;
     }
 
