@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Json;
@@ -302,6 +303,76 @@ class PostedFilesIT {
         assertThat(accepted).isBetween(10, 200);
         assertThat(table.head().totalRecords()).isEqualTo(20L * accepted);
         assertThat(countObjects(table)).isEqualTo(table.files().dataFiles().size());
+    }
+
+    @Test
+    void aFileWithoutChecksumsIsDecodedBeforeItIsBelieved() throws Exception {
+        Table table = readings(PartitionSpec.unpartitioned());
+        byte[] damaged = duck("SELECT range AS id FROM range(5000)", "FIELD_IDS {id: 1}, COMPRESSION zstd");
+        Arrays.fill(damaged, 30, 70, (byte) 0);
+        assertRefused(post(table, damaged), 400, "cannot be read");
+        assertEmpty(table);
+
+        byte[] untrue = duck(
+                "SELECT 1 AS id, unnest(['aaaa', 'mmmm']) AS kind",
+                "FIELD_IDS {id: 1, kind: 3}, COMPRESSION uncompressed");
+        untrue[Bytes.indexOf(untrue, "mmmm".getBytes(UTF_8))] = 'z';
+        table.appendFile(untrue, UUID.randomUUID());
+        assertThat(sql("SELECT count(*) FROM t WHERE kind = 'zmmm'")).isEqualTo("1");
+
+        table.appendFile(
+                duck("SELECT 2 AS id, unnest([1, 'NaN'::DOUBLE]) AS level", "FIELD_IDS {id: 1, level: 4}"),
+                UUID.randomUUID());
+        assertThat(table.files(Expressions.equal("id", 2))
+                        .dataFiles()
+                        .getFirst()
+                        .nanValueCounts())
+                .containsEntry(4, 1L);
+    }
+
+    @Test
+    void millisecondsThatMicrosecondsCannotHoldAreRefused() throws Exception {
+        Table table = tenant.createTable(
+                TableIdentifier.of("app", "t"), new Schema(optional(1, "v", Types.TimestampType.withoutZone())));
+
+        assertRefused(post(table, duck("SELECT 'infinity'::TIMESTAMP_MS AS v", "")), 400, "outside the range");
+        table.appendFile(duck("SELECT '1969-12-31 23:59:59.5'::TIMESTAMP_MS AS v", ""), UUID.randomUUID());
+
+        assertThat(sql("SELECT epoch_ms(v) FROM t")).isEqualTo("-500");
+    }
+
+    @Test
+    void aReusedNameNeverGoesBackToItsFirstColumn() throws Exception {
+        Table table = Events.create(tenant, "t");
+        table.append(Events.rows(1));
+        table.updateSchema(change -> change.deleteColumn("name"));
+        assertRefused(
+                post(table, duck("SELECT 2 AS id, 'x' AS other", "FIELD_IDS {id: 1, other: 2}")),
+                400,
+                "no column 'other'");
+        table.updateSchema(change -> change.addColumn("name", Types.StringType.get()));
+        assertRefused(post(table, Events.parquet(2)), 400, "was dropped");
+
+        table.updateSchema(change -> change.renameColumn("name", "retired"));
+        table.updateSchema(change -> change.addColumn("name", Types.StringType.get()));
+        table.updateSchema(change -> change.renameColumn("name", "title"));
+        table.appendFile(duck("SELECT 3 AS id, 'new' AS name", ""), UUID.randomUUID());
+
+        assertThat(sql("SELECT concat(retired, '/', title) FROM t WHERE id = 3"))
+                .isEqualTo("/new");
+    }
+
+    @Test
+    void duckDbsLargestPagesAreRead() throws Exception {
+        Table table = Events.create(tenant, "t");
+        byte[] file = duck(
+                "SELECT range AS id, repeat('abcdefghij', 200) || range AS name FROM range(110000)",
+                "COMPRESSION zstd");
+
+        HttpResponse<String> reply = post(table, file);
+
+        assertThat(reply.body()).isEqualTo("{\"snapshot-id\":1,\"rows\":110000}");
+        assertThat(sql("SELECT count(DISTINCT id) FROM t")).isEqualTo("110000");
     }
 
     private Table readings(PartitionSpec spec) {

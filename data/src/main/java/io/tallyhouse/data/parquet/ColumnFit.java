@@ -2,6 +2,7 @@ package io.tallyhouse.data.parquet;
 
 import static io.tallyhouse.data.parquet.PostedFooter.refusal;
 
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
@@ -14,6 +15,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.MetricsModes;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -84,18 +87,29 @@ final class ColumnFit {
 
     /**
      * The layout by whose names the file is read. In a stored file without ids, a name means the first column that had it.
-     * One that is posted now, and will be stored with ids, means the column that has it now.
+     * One that is posted now, and will be stored with ids, means the column that has it or had it last, as in events.
      */
     static TableLayout naming(List<SchemaElement> columns, TableLayout layout) {
-        NameHistory names = layout.definition().getNames();
-        boolean lacksIds = columns.stream().skip(1).anyMatch(column -> column.isSetType() && !column.isSetField_id());
-        return lacksIds && (names.getReusesNames() || names.getAwaitsMapping())
-                ? new TableLayout(
-                        layout.definition().toBuilder().clearNames().build(),
+        if (columns.stream().skip(1).noneMatch(column -> column.isSetType() && !column.isSetField_id())) {
+            return layout;
+        }
+        NameHistory names = withLatestKeepers(layout.definition().getNames(), layout.schema());
+        return names.equals(layout.definition().getNames())
+                ? layout
+                : new TableLayout(
+                        layout.definition().toBuilder().setNames(names).build(),
                         layout.schema(),
                         layout.specs(),
-                        layout.measuredColumns())
-                : layout;
+                        layout.measuredColumns());
+    }
+
+    private static NameHistory withLatestKeepers(NameHistory history, Schema schema) {
+        // Of several keepers of a name, the last counts.
+        NameHistory.Builder claimed = history.toBuilder();
+        claimed.getFormerBuilderList().forEach(former -> former.setIsKeeper(true));
+        NameHistory latest = NameHistories.withPresentKeepers(claimed.build(), schema);
+        // A name that is still reused has been taken over in another case.
+        return latest.getReusesNames() || latest.getAwaitsMapping() ? NameHistory.getDefaultInstance() : latest;
     }
 
     List<Leaf> leaves() {
@@ -113,7 +127,7 @@ final class ColumnFit {
             Type.ID id = identified.getType(index).getId();
             NestedField field = id == null ? null : struct.field(id.intValue());
             if (field == null) {
-                dropped(stored.getType(index));
+                dropped(stored.getType(index), struct);
             } else {
                 found.add(field.fieldId());
                 column(stored.getType(index), identified.getType(index), field, way);
@@ -127,14 +141,34 @@ final class ColumnFit {
     }
 
     /** A writer that knows the ids may not know of a drop yet, which it could as well have preceded. */
-    private void dropped(Type column) {
+    private void dropped(Type column, Types.StructType struct) {
         int id = column.getId() == null ? -1 : column.getId().intValue();
         if (id < 0
                 || id > layout.definition().getLastColumnId()
-                || layout.schema().findField(id) != null) {
+                || layout.schema().findField(id) != null
+                || !mayHaveBeenNamed(id, column.getName())) {
             throw refusal("the table has no column '%s'; add it, or leave it out".formatted(column.getName()));
         }
+        for (NestedField present : struct.fields()) {
+            if (isAlike(present.name(), column.getName())) {
+                throw refusal("its column '%s' has the field id %d, which was dropped; that name is now field %d"
+                        .formatted(column.getName(), id, present.fieldId()));
+            }
+        }
         position += countLeaves(column);
+    }
+
+    private boolean mayHaveBeenNamed(int id, String stored) {
+        NameHistory names = layout.definition().getNames();
+        return (names.hasPartlyKnownThroughId() && id <= names.getPartlyKnownThroughId())
+                || names.getFormerList().stream()
+                        .anyMatch(former -> former.getId() == id && isAlike(former.getName(), stored));
+    }
+
+    /** Iceberg's writers escape names. */
+    private static boolean isAlike(String name, String stored) {
+        return name.equalsIgnoreCase(stored)
+                || (!name.isEmpty() && AvroSchemaUtil.makeCompatibleName(name).equalsIgnoreCase(stored));
     }
 
     private void column(Type stored, Type identified, NestedField field, Way outer) {

@@ -59,7 +59,11 @@ final class ColumnTypes {
                         ? ParquetValueReaders.floatsAsDoubles(column)
                         : ParquetValueReaders.unboxed(column);
             case TIME -> ParquetValueReaders.times(column);
-            case TIMESTAMP -> ParquetValueReaders.timestamps(column);
+            case TIMESTAMP ->
+                column.getPrimitiveType().getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation time
+                                && time.getUnit() == TimeUnit.MILLIS
+                        ? new ValueReaders.MillisAsMicros(column)
+                        : ParquetValueReaders.timestamps(column);
             case DECIMAL -> ParquetValueReaders.bigDecimals(column);
             case UUID -> ParquetValueReaders.uuids(column);
             case STRING, BINARY, FIXED -> ParquetValueReaders.byteBuffers(column);

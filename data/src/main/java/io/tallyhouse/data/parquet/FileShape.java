@@ -1,5 +1,6 @@
 package io.tallyhouse.data.parquet;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.parquet.ColumnFit.Leaf;
 import io.tallyhouse.data.partition.Partition;
@@ -20,6 +21,7 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -45,6 +47,7 @@ public final class FileShape {
 
     private final boolean isStandard;
     private final List<Leaf> leaves;
+    private final Schema schema;
     private final int specId;
     private final List<PartitionField> partitionFields;
     private final Partitioner partitioner;
@@ -54,6 +57,7 @@ public final class FileShape {
         ColumnFit fit = ColumnFit.of(footer.schema(), layout);
         this.isStandard = fit.isStandard();
         this.leaves = List.copyOf(fit.leaves());
+        this.schema = layout.schema();
         this.specId = layout.defaultSpec().specId();
         this.partitionFields = layout.defaultSpec().fields();
         this.partitioner = new Partitioner(layout.defaultSpec());
@@ -72,14 +76,25 @@ public final class FileShape {
                                 && !isFloating(spec.schema().findType(field.sourceId()))));
     }
 
-    /** Empty if the file's rows must be decoded and written anew. */
+    /** Compares the footer with the rows that it is then given. */
+    public FooterAudit audit(PostedFooter footer) {
+        return new FooterAudit(footer, leaves, schema);
+    }
+
+    /** By the footer alone. Empty if the file's rows must be written anew. */
     public Optional<DataFile> describe(PostedFooter footer, String location) {
+        return describe(footer, location, Map.of());
+    }
+
+    /** @param nans by field id, where they have been counted */
+    public Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, Long> nans) {
         if (!isStandard || footer.hasEmptyGroups() || !footer.groups().stream().allMatch(FileShape::isWidelyRead)) {
             return Optional.empty();
         }
         List<FooterColumn> columns = new ArrayList<>(leaves.size());
         for (Leaf leaf : leaves) {
-            FooterColumn column = FooterColumn.of(footer, leaf.position(), leaf.type(), leaf.mayBeNull());
+            FooterColumn column =
+                    FooterColumn.of(footer, footer.groups(), leaf.position(), leaf.type(), leaf.mayBeNull());
             if ((leaf.provesPresence() && column.nulls() != 0) || isOutOfRange(column, leaf.type())) {
                 return Optional.empty();
             }
@@ -91,7 +106,7 @@ public final class FileShape {
                         specId,
                         partition,
                         footer.fileBytes(),
-                        metrics(columns, footer.rows()),
+                        metrics(columns, footer.rows(), nans),
                         footer.groups().stream()
                                 .map(group -> StoredFile.start(group.columns.getFirst().meta_data))
                                 .sorted()
@@ -164,8 +179,7 @@ public final class FileShape {
         return -1;
     }
 
-    /** A footer counts no NaNs, so readers take it that there may be some. */
-    private Metrics metrics(List<FooterColumn> columns, long rows) {
+    private Metrics metrics(List<FooterColumn> columns, long rows, Map<Integer, Long> nans) {
         Map<Integer, Long> sizes = HashMap.newHashMap(leaves.size());
         Map<Integer, Long> values = HashMap.newHashMap(leaves.size());
         Map<Integer, Long> nulls = HashMap.newHashMap(leaves.size());
@@ -187,7 +201,7 @@ public final class FileShape {
                 upper.put(leaf.fieldId(), shortened(column.upper(), leaf, true));
             }
         }
-        return new Metrics(rows, sizes, values, nulls, Map.of(), lower, upper);
+        return new Metrics(rows, sizes, values, nulls, Maps.filterKeys(nans, values::containsKey), lower, upper);
     }
 
     /** Null if no shorter value lies above an upper bound. */

@@ -7,6 +7,7 @@ import io.tallyhouse.model.catalog.Bounds;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -30,14 +31,14 @@ record FooterColumn(
         @Nullable ByteString upper) {
 
     /** @param mayBeNull by the file's schema */
-    static FooterColumn of(PostedFooter footer, int leaf, Type type, boolean mayBeNull) {
+    static FooterColumn of(PostedFooter footer, List<RowGroup> groups, int leaf, Type type, boolean mayBeNull) {
         BoundOrder order = Bounds.orderOf(type);
         boolean isBounded = footer.isOrderedByType(leaf);
         long bytes = 0;
         long nulls = 0;
         ByteString lower = null;
         ByteString upper = null;
-        for (RowGroup group : footer.groups()) {
+        for (RowGroup group : groups) {
             ColumnMetaData chunk = group.columns.get(leaf).meta_data;
             Statistics statistics = chunk.isSetStatistics() ? chunk.statistics : new Statistics();
             long nullsHere = mayBeNull ? nulls(statistics, chunk.num_values) : 0;

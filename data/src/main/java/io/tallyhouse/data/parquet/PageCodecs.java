@@ -14,12 +14,21 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.xerial.snappy.Snappy;
 
 /** Decompressors that outlast a file, because setting them up costs more than reading a tiny one does. */
-final class PageCodecs {
+public final class PageCodecs {
     private final CodecFactory stock = new CodecFactory(new Configuration(false), 0);
     private final ZstdDecompressCtx zstd = new ZstdDecompressCtx();
 
+    /** Refuses the codecs whose libraries are not installed. */
+    public static void requireKnown(CompressionCodec codec) {
+        checkArgument(
+                codec != CompressionCodec.LZ4 && codec != CompressionCodec.LZO && codec != CompressionCodec.BROTLI,
+                "its compression, %s, is not supported; write it with Zstandard, Snappy, gzip or LZ4_RAW",
+                codec);
+    }
+
     /** The usual codecs are called directly, since the stock ones set up a stream for each page. */
     BytesInput decompress(CompressionCodec codec, ByteBuffer page, int size) {
+        requireKnown(codec);
         byte[] bytes = page.array();
         int offset = page.arrayOffset() + page.position();
         int length = page.remaining();

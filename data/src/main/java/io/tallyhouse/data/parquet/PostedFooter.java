@@ -48,6 +48,7 @@ public final class PostedFooter {
     private int leaves;
     private long values;
     private long pageBytes;
+    private boolean hasChecksums = true;
 
     private PostedFooter(byte[] file) {
         this.file = file;
@@ -85,6 +86,11 @@ public final class PostedFooter {
     /** Each group comes before its children. Files whose lists are equal have the same columns. */
     public List<SchemaElement> schema() {
         return metadata.schema;
+    }
+
+    /** Whether every page has a checksum. Otherwise only decoding can show that they are sound. */
+    public boolean hasChecksums() {
+        return hasChecksums;
     }
 
     int fileBytes() {
@@ -220,6 +226,7 @@ public final class PostedFooter {
                 checksum.update(file, pages.position(), bytes);
                 require((int) checksum.getValue() == page.crc, "a page does not match its checksum");
             }
+            hasChecksums &= page.isSetCrc();
             pages.position(pages.position() + bytes);
             int inPage = switch (page.type) {
                 case DATA_PAGE -> page.data_page_header.num_values;

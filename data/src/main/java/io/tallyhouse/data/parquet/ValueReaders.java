@@ -1,5 +1,8 @@
 package io.tallyhouse.data.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.math.LongMath;
 import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +109,21 @@ final class ValueReaders {
         @Override
         public Long read(Long reuse) {
             return Integer.toUnsignedLong(column.nextInteger());
+        }
+    }
+
+    /** Iceberg's own lets the product wrap around. */
+    static final class MillisAsMicros extends ParquetValueReaders.PrimitiveReader<Long> {
+        MillisAsMicros(ColumnDescriptor column) {
+            super(column);
+        }
+
+        @Override
+        public Long read(Long reuse) {
+            long millis = column.nextLong();
+            long micros = LongMath.saturatedMultiply(millis, 1000);
+            checkArgument(micros % 1000 == 0, "a timestamp of %s ms is outside the range of microseconds", millis);
+            return micros;
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -50,8 +51,9 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
         Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
         Set<String> keys = new HashSet<>();
         Columns columns = present;
+        Rows inLots = null;
         for (Waiting post : posts) {
-            if (memory.isSpent() || partitions.size() >= FULL_PARTITIONS) {
+            if (inLots != null || memory.isSpent() || partitions.size() >= FULL_PARTITIONS) {
                 break;
             }
             if (!keys.add(post.key.getKey())) {
@@ -62,10 +64,13 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
                 Rows rows = Rows.read(post.post, columns, layout.defaultSpec(), Optional.empty(), memory::use);
                 columns = rows.columns();
                 counts.put(post, rows.count());
-                rows.byPartition()
-                        .forEach((partition, more) -> partitions
-                                .computeIfAbsent(partition, _ -> new ArrayList<>())
-                                .addAll(more));
+                if (rows.isOneLot()) {
+                    rows.forEachLot(lot -> lot.forEach((partition, more) -> partitions
+                            .computeIfAbsent(partition, _ -> new ArrayList<>())
+                            .addAll(more)));
+                } else {
+                    inLots = rows;
+                }
             } catch (RequestException refusal) {
                 refusals.put(post, refusal);
             }
@@ -74,8 +79,12 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
         SnapshotDraft.Builder append = SnapshotDraft.newBuilder();
         TableLayout next =
                 new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
-        partitions.forEach(
+        Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach(
                 (partition, rows) -> memory.step(() -> append.addAdd(writeFile(store, table, next, partition, rows))));
+        write.accept(partitions);
+        if (inLots != null) {
+            inLots.forEachLot(write);
+        }
         Commit.Builder commit = Commit.newBuilder()
                 .addSnapshots(append)
                 .setSchemaId(layout.definition().getCurrentSchemaId());

@@ -1,8 +1,10 @@
 package io.tallyhouse.worker.ingest;
 
+import com.google.common.base.Ticker;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Scheduling;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -19,8 +21,14 @@ final class Encoders implements AutoCloseable {
     private static final long LARGE_BYTES = 256 << 20;
     private static final int FREE_STEPS = 4;
 
+    /** A task that has had the large allowance for this long ends, if another tenant is waiting for it. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(30);
+
+    private static final int BYTES_BETWEEN_LOOKS = 1 << 20;
+
     private final ExecutorService threads;
     private final BiConsumer<Integer, Runnable> inTurn;
+    private final Ticker clock;
     private final Places small;
     private final Places large = new Places(1);
 
@@ -30,6 +38,8 @@ final class Encoders implements AutoCloseable {
         private Places places;
         private long usedBytes;
         private long postBytes;
+        private long bytesSinceLook;
+        private long heldSinceNanos;
         private int steps;
         private boolean outgrown;
 
@@ -45,10 +55,21 @@ final class Encoders implements AutoCloseable {
 
         /** A task starts at once. When it has proved long, each further step waits for its tenant's turn at the cores. */
         void step(Runnable work) {
+            giveWayIfOverdue();
             if (steps++ < FREE_STEPS && places == small) {
                 work.run();
             } else {
                 inTurn.accept(tenant, work);
+            }
+        }
+
+        void giveWayIfOverdue() {
+            if (places == large
+                    && clock.read() - heldSinceNanos > LONGEST_HOLD.toNanos()
+                    && large.isAwaitedByOther(tenant)) {
+                throw Failure.UNAVAILABLE.because(
+                        "the post took over %d s while others waited for its memory; send fewer rows at once"
+                                .formatted(LONGEST_HOLD.toSeconds()));
             }
         }
 
@@ -59,6 +80,11 @@ final class Encoders implements AutoCloseable {
         void use(long bytes) {
             usedBytes += bytes;
             postBytes += bytes;
+            bytesSinceLook += Math.max(0, bytes);
+            if (bytesSinceLook > BYTES_BETWEEN_LOOKS) {
+                bytesSinceLook = 0;
+                giveWayIfOverdue();
+            }
             if (postBytes > LARGE_BYTES) {
                 throw Failure.TOO_LARGE.because(
                         "as rows, the post takes over %d MiB; send fewer at once".formatted(LARGE_BYTES >> 20));
@@ -71,6 +97,7 @@ final class Encoders implements AutoCloseable {
                 }
                 small.giveBack(tenant);
                 places = large;
+                heldSinceNanos = clock.read();
             }
         }
     }
@@ -82,6 +109,11 @@ final class Encoders implements AutoCloseable {
 
     /** One more task than {@code count} may run, in the large allowance. */
     Encoders(int count, BiConsumer<Integer, Runnable> inTurn) {
+        this(count, inTurn, Ticker.systemTicker());
+    }
+
+    Encoders(int count, BiConsumer<Integer, Runnable> inTurn, Ticker clock) {
+        this.clock = clock;
         this.inTurn = inTurn;
         threads = Executors.newFixedThreadPool(
                 count + 1,
@@ -111,6 +143,7 @@ final class Encoders implements AutoCloseable {
 
     private <T> T run(Allowance allowance, Function<Allowance, T> task) {
         allowance.places.take(allowance.tenant).join();
+        allowance.heldSinceNanos = clock.read();
         try {
             return Futures.await(CompletableFuture.supplyAsync(() -> task.apply(allowance), threads));
         } finally {

@@ -81,18 +81,38 @@ public final class EventDefinitions {
         return ids;
     }
 
-    private static NestedField eventTime(Schema schema, Optional<String> named) {
-        List<NestedField> times = schema.columns().stream()
+    /** Where no field reads as a time, the field of numbers whose name says that it is one. */
+    static Optional<String> numericEventTime(Schema schema) {
+        List<NestedField> numbers = schema.columns().stream()
+                .filter(column -> column.type() instanceof Types.LongType
+                        || column.type() instanceof Types.DoubleType
+                        || column.type() instanceof Types.DecimalType)
+                .toList();
+        return times(schema).isEmpty()
+                ? firstNamed(numbers, EVENT_TIME_NAMES).map(NestedField::name)
+                : Optional.empty();
+    }
+
+    private static List<NestedField> times(Schema schema) {
+        return schema.columns().stream()
                 .filter(column ->
                         column.type() instanceof Types.TimestampType || column.type() instanceof Types.DateType)
                 .toList();
+    }
+
+    private static Optional<NestedField> firstNamed(List<NestedField> columns, List<String> names) {
+        return names.stream()
+                .flatMap(name -> columns.stream()
+                        .filter(column -> Columns.fold(column.name()).equals(Columns.fold(name))))
+                .findFirst();
+    }
+
+    private static NestedField eventTime(Schema schema, Optional<String> named) {
+        List<NestedField> times = times(schema);
         if (named.isEmpty() && times.size() == 1) {
             return times.getFirst();
         }
-        return named.map(List::of).orElse(EVENT_TIME_NAMES).stream()
-                .flatMap(name -> times.stream()
-                        .filter(column -> Columns.fold(column.name()).equals(Columns.fold(name))))
-                .findFirst()
+        return firstNamed(times, named.map(List::of).orElse(EVENT_TIME_NAMES))
                 .orElseThrow(() -> Failure.INVALID.because(
                         "set partition-by to the field that says when an event happened, or to none; these read as times: "
                                 + Lists.transform(times, NestedField::name)));

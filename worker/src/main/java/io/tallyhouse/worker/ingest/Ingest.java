@@ -78,13 +78,12 @@ public final class Ingest implements EventSink, AutoCloseable {
 
     @Override
     public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
-        Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
-        Optional<String> eventTime = partitionBy.filter(name -> !name.equals(EventDefinitions.UNPARTITIONED));
-        Schema schema = encoders.run(
-                tenant,
-                memory -> Rows.read(post, none, PartitionSpec.unpartitioned(), eventTime, memory::use)
-                        .columns()
-                        .schema());
+        Schema guessed = guess(tenant, post, partitionBy.filter(name -> !name.equals(EventDefinitions.UNPARTITIONED)));
+        Optional<String> epoch =
+                partitionBy.isEmpty() && post.options().epochUnit().isPresent()
+                        ? EventDefinitions.numericEventTime(guessed)
+                        : Optional.empty();
+        Schema schema = epoch.isPresent() ? guess(tenant, post, epoch) : guessed;
         DefinitionChange definition = EventDefinitions.first(schema, partitionBy);
         PartitionSpec spec = EventDefinitions.byDay(schema, partitionBy);
         encoders.run(tenant, memory -> Rows.rehearse(post, spec, memory::use));
@@ -94,6 +93,15 @@ public final class Ingest implements EventSink, AutoCloseable {
     @Override
     public void close() {
         encoders.close();
+    }
+
+    private Schema guess(int tenant, EventPost post, Optional<String> eventTime) {
+        Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
+        return encoders.run(
+                tenant,
+                memory -> Rows.read(post, none, PartitionSpec.unpartitioned(), eventTime, memory::use)
+                        .columns()
+                        .schema());
     }
 
     /** Answers at least one post. A batch that loses to a change of the table is made again from the posts' text. */

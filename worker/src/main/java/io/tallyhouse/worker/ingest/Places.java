@@ -41,6 +41,10 @@ final class Places {
         return mayTake(tenant) && held.add(tenant);
     }
 
+    synchronized boolean isAwaitedByOther(int tenant) {
+        return waiting.size() > (waiting.containsKey(tenant) ? 1 : 0);
+    }
+
     synchronized void giveBack(int tenant) {
         held.remove(tenant);
         for (Optional<Integer> next = fairest(); next.isPresent(); next = fairest()) {

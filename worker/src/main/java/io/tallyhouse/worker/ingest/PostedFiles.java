@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.parquet.FileShape;
+import io.tallyhouse.data.parquet.FooterAudit;
 import io.tallyhouse.data.parquet.PostedFooter;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.iceberg.DataFile;
 import org.apache.parquet.format.SchemaElement;
 
 /** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
@@ -38,6 +40,8 @@ final class PostedFiles implements AutoCloseable {
         }
     }
 
+    private record Described(DataFile file, boolean hasChecksums) {}
+
     private final Cache<Columns, FileShape> shapes = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(SHAPES_BYTES)
@@ -57,12 +61,19 @@ final class PostedFiles implements AutoCloseable {
     }
 
     List<NewObject> prepare(TableId table, TableLayout layout, byte[] content) {
+        String location = NewObject.newLocation(table, homeGroups.get());
         Optional<NewObject> whole = withFooter(
-                table,
-                content,
-                footer -> shape(table, layout, footer)
-                        .describe(footer, NewObject.newLocation(table, homeGroups.get()))
-                        .map(file -> new NewObject(FileEntries.of(table, layout, file), content)));
+                        table,
+                        content,
+                        footer -> shape(table, layout, footer)
+                                .describe(footer, location)
+                                .map(file -> new Described(file, footer.hasChecksums())))
+                .flatMap(described -> described.hasChecksums()
+                        ? Optional.of(described.file())
+                        : rewriters.run(
+                                table.tenant(),
+                                memory -> audit(table, layout, new PostedRows(content, layout, memory), location)))
+                .map(file -> new NewObject(FileEntries.of(table, layout, file), content));
         List<NewObject> files = whole.map(List::of)
                 .orElseGet(() -> rewriters.run(
                         table.tenant(), memory -> new Rewrite(table, layout, memory).copy(content, readers)));
@@ -90,6 +101,14 @@ final class PostedFiles implements AutoCloseable {
             memory.use(PostedFooter.heapBytes(content));
             return use.apply(PostedFooter.of(content));
         });
+    }
+
+    /** Empty if the footer is untrue of the rows. */
+    private Optional<DataFile> audit(TableId table, TableLayout layout, PostedRows rows, String location) {
+        FileShape shape = shape(table, layout, rows.footer());
+        FooterAudit audit = shape.audit(rows.footer());
+        rows.forEach(readers, (row, _) -> audit.add(row));
+        return audit.holds() ? shape.describe(rows.footer(), location, audit.nans()) : Optional.empty();
     }
 
     private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {

@@ -10,6 +10,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's end of one {@link ReaderMain} process. One thread uses it at a time. */
@@ -21,6 +23,11 @@ final class ReaderProcess {
         /** Called at each sign of life, with or without rows. A cue with a problem, even an empty one, ends a file. */
         void accept(Cue cue);
     }
+
+    /** The exit values after SIGHUP, SIGINT, SIGKILL and SIGTERM. */
+    private static final Set<Integer> STOPPED = Set.of(129, 130, 137, 143);
+
+    private static final int EXIT_SECONDS = 5;
 
     private final Process process;
     private @Nullable TableLayout layout;
@@ -70,6 +77,14 @@ final class ReaderProcess {
         }
         midReading = false;
         return true;
+    }
+
+    /** After a reading that it did not survive: whether a signal from outside ended it, and not the file. */
+    boolean wasStopped() {
+        Process ended = process.onExit()
+                .completeOnTimeout(process, EXIT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        return !ended.isAlive() && STOPPED.contains(ended.exitValue());
     }
 
     void end() {

@@ -2,12 +2,15 @@ package io.tallyhouse.worker.parquet;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.worker.parquet.proto.Cue;
 import io.tallyhouse.worker.parquet.proto.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,12 @@ public final class ReaderProcesses implements AutoCloseable {
     /** Together their heaps are at most this fraction of ours. */
     private static final int HEAP_DIVISOR = 4;
 
+    /** One process at a time may have this fraction of our heap, for files with pages as large as DuckDB's 100 MB. */
+    private static final int ROOMY_HEAP_DIVISOR = 3;
+
+    private static final long MIN_ROOMY_HEAP_BYTES = 384 << 20;
+    private static final long MAX_ROOMY_HEAP_BYTES = 2L << 30;
+
     /** A new process takes seconds to get up to speed, so waiting this long for a busy one is the better bet. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
@@ -33,6 +42,7 @@ public final class ReaderProcesses implements AutoCloseable {
     private record Idle(ReaderProcess reader, long sinceNanos) {}
 
     private final long heapBytes;
+    private final Lock roomy = new ReentrantLock(true);
     private final Deque<Idle> idle = new ArrayDeque<>();
     private int lent;
     private long lastStartNanos = System.nanoTime();
@@ -54,6 +64,33 @@ public final class ReaderProcesses implements AutoCloseable {
             return reader.read(layout, request, caller);
         } finally {
             putBack(reader);
+        }
+    }
+
+    /** For a reading that ended its process, in a new one with more memory. Returns false if it ended that too. */
+    boolean readAgain(TableLayout layout, ReadRequest.Builder request, ReaderProcess.Caller caller) {
+        try {
+            while (!roomy.tryLock(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+                caller.accept(Cue.getDefaultInstance());
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            throw Failure.UNAVAILABLE.because("the worker is stopping");
+        }
+        ReaderProcess reader = null;
+        try {
+            reader = ReaderProcess.start(Math.clamp(
+                    Runtime.getRuntime().maxMemory() / ROOMY_HEAP_DIVISOR, MIN_ROOMY_HEAP_BYTES, MAX_ROOMY_HEAP_BYTES));
+            boolean survived = reader.read(layout, request, caller);
+            if (!survived && reader.wasStopped()) {
+                throw Failure.UNAVAILABLE.because("the process that was reading the file was stopped");
+            }
+            return survived;
+        } finally {
+            if (reader != null) {
+                reader.end();
+            }
+            roomy.unlock();
         }
     }
 

@@ -98,7 +98,8 @@ public final class RowFile implements RowSource {
     }
 
     private void read(ReadRequest.Builder request, Receiver receiver) {
-        if (!context.readers().read(context.layout(), request, receiver)) {
+        if (!context.readers().read(context.layout(), request, receiver)
+                && !context.readers().readAgain(context.layout(), request.clearLayout(), receiver.rewound())) {
             throw new UnreadableFileException(entry, "reading it took over the memory allowed, or crashed");
         }
         if (!receiver.last.getProblem().isEmpty()) {
@@ -121,6 +122,7 @@ public final class RowFile implements RowSource {
     private final class Receiver implements ReaderProcess.Caller {
         private final ObjIntConsumer<StructLike> each;
         private int position;
+        private int taken;
         private Cue last = Cue.getDefaultInstance();
         private @Nullable Exception problem;
 
@@ -140,11 +142,20 @@ public final class RowFile implements RowSource {
             take(cue.getRows());
         }
 
+        /** The rows will come again from the first, and those that it has taken are passed over. */
+        Receiver rewound() {
+            position = 0;
+            return this;
+        }
+
         void take(ByteString rows) {
             CodedInputStream in = rows.newCodedInput();
             try {
                 while (problem == null && !in.isAtEnd()) {
-                    each.accept((StructLike) requireNonNull(RowCodec.read(in)), position++);
+                    StructLike row = (StructLike) requireNonNull(RowCodec.read(in));
+                    if (position++ == taken) {
+                        each.accept(row, taken++);
+                    }
                 }
             } catch (IOException | RuntimeException refused) {
                 problem = refused;

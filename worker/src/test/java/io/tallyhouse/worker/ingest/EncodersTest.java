@@ -3,11 +3,13 @@ package io.tallyhouse.worker.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,38 @@ class EncodersTest {
         }
 
         assertThat(order).containsExactly(1, 1, 2, 3, 1, 2, 1);
+    }
+
+    @Test
+    void aLongTaskGivesUpTheLargeAllowanceOnlyForAnotherTenant() {
+        AtomicLong nanos = new AtomicLong();
+        AtomicInteger steps = new AtomicInteger();
+        Ticker clock = new Ticker() {
+            @Override
+            public long read() {
+                return nanos.get();
+            }
+        };
+        try (Encoders encoders = new Encoders(2, (_, step) -> step.run(), clock)) {
+            CompletableFuture<Integer> endless = start(encoders, 1, memory -> {
+                memory.use(50 << 20);
+                nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+                while (true) {
+                    memory.step(steps::incrementAndGet);
+                }
+            });
+            await().until(() -> steps.get() > 100);
+
+            assertThat(start(encoders, 2, memory -> {
+                        memory.use(50 << 20);
+                        return 7;
+                    }))
+                    .succeedsWithin(Duration.ofSeconds(30));
+            assertThat(endless)
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .withMessageContaining("while others waited");
+        }
     }
 
     private static CompletableFuture<Integer> start(

@@ -34,7 +34,7 @@ class NewColumnsTest {
                 .containsExactly(
                         "id long", "region string", "price double", "userId long", "props string", "later boolean");
         assertThat(Sender.rows(table))
-                .containsExactly("1|null|10.0|7|{\"a\":1}|null", "2|null|9.99|9007199254740993|\"none\"|true");
+                .containsExactly("1|null|10.0|7|{\"a\":1}|null", "2|null|9.99|9007199254740993|none|true");
         assertThat(table.head().getSnapshotId()).isEqualTo(2);
     }
 
@@ -172,6 +172,9 @@ class NewColumnsTest {
                 "field 'c998'",
                 "up to 1000");
         sender.refuses(table, "{'id':1,'_file':1}", "reserves");
+        TestTable nested =
+                sender.table(optional(1, "u", Types.StructType.of(optional(2, "name", Types.StringType.get()))));
+        sender.refuses(nested, "{'U.name':'x'}", "a nested field has this name");
         sender.refuses(table, "{'id':1,'a b':1,'a_x20b':2}", "another column's name");
     }
 
@@ -182,6 +185,8 @@ class NewColumnsTest {
         assertThat(firstSpec("{'born':'1990-01-01','Timestamp':'2027-01-05 12:00'}", Optional.empty()))
                 .contains("Timestamp_day");
         assertThat(firstSpec("{'t':1799150400}", Optional.of("t"))).contains("t_day");
+        assertThat(firstSpec("{'n':1,'timestamp':1799150400}", Optional.empty()))
+                .contains("timestamp_day");
         assertThat(firstSpec("{'n':1}", Optional.of("none"))).contains("\"fields\":[]");
         assertThatThrownBy(() -> firstSpec("{'a':'2027-01-05','b':'2027-01-06'}", Optional.empty()))
                 .hasMessageContainingAll("partition-by", "[a, b]");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
+import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.Warehouse;
@@ -17,12 +18,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +50,7 @@ class TextTest {
                 "\n\nid,name,price\n\n1,Zoë,9.99\n  \n2,,10\n,,\n",
                 "id, name, price\n1, 'Zoë', 9.99\n2,, 10",
                 "id, name, price\n1, Zoë, 9.99\n2, , 10",
+                "'id', 'name', 'price'\n1, 'Zoë', 9.99\n2,, 10",
                 "sep=;\r\nid;name;price\r\n1;Zoë;9.99\r\n2;;10",
                 "ID; Name ;PRICE;\n1;Zoë; 9.99;\n2;;10;\n",
                 "'price'\t'id'\t'name'\n'9.99'\t'1'\t'Zoë'\n10\t2\t\n",
@@ -130,6 +134,37 @@ class TextTest {
                 .mapToObj(id -> optional(id, "c" + id, Types.LongType.get()))
                 .toArray(NestedField[]::new));
         sender.refuses(wide, bomb("", "{}"), "", "as rows");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void longCellsThatAreAlmostNumbersTakeLinearTime() {
+        String digits = "1".repeat(500_000);
+
+        sender.send(table, "id,a,b,c,d\n1,%1$sx,'1,%1$sx',0%1$sx,%1$s.%1$se".formatted(digits));
+        sender.refuses(table, "id,e\n1,'1%s'".formatted(",111".repeat(250_000)), "ambiguous");
+
+        assertThat(Sender.columns(table)).endsWith("a string", "b string", "c string", "d string");
+    }
+
+    @Test
+    void aPostWhoseRowsDoNotFitInMemoryTogetherLandsWhole() {
+        TestTable wide = sender.table(IntStream.rangeClosed(1, 1000)
+                .mapToObj(id -> optional(id, "c" + id, Types.LongType.get()))
+                .toArray(NestedField[]::new));
+        String events =
+                IntStream.range(0, 35_000).mapToObj("%d\n"::formatted).collect(Collectors.joining("", "c1\n", ""));
+
+        sender.refuses(wide, events + "x", "line 35002");
+        assertThat(wide.stored()).isEmpty();
+        assertThat(sender.send(wide, events).rows()).isEqualTo(35_000);
+
+        assertThat(wide.dataFiles())
+                .extracting(FileEntry::getRecordCount)
+                .hasSize(2)
+                .satisfies(counts -> assertThat(
+                                counts.stream().mapToLong(Long::longValue).sum())
+                        .isEqualTo(35_000));
     }
 
     /** A gigabyte of text. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.Warehouse;
+import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -141,5 +142,28 @@ class ValuesTest {
                         .mapToObj(day -> "{'at':'" + LocalDate.ofEpochDay(day) + "T00:00Z'}")
                         .collect(Collectors.joining()),
                 "at most 1000 partitions");
+    }
+
+    @Test
+    void aQuotedEmptyCellIsNoBytes() {
+        TestTable table = sender.table(optional(1, "v", Types.BinaryType.get()));
+
+        sender.send(table, "v\n''");
+
+        assertThat(table.rows().getFirst().get(0)).isEqualTo(ByteBuffer.allocate(0));
+    }
+
+    @Test
+    void aPostOfManyPartitionsAndManyColumnsIsRefusedAtOnce() {
+        Schema schema = new Schema(IntStream.rangeClosed(1, 990)
+                .mapToObj(id -> optional(id, "c" + id, Types.LongType.get()))
+                .toList());
+        TestTable table = sender.warehouse.createTable(
+                schema, PartitionSpec.builderFor(schema).identity("c1").build(), Map.of());
+
+        sender.refuses(
+                table,
+                IntStream.range(0, 260).mapToObj("{'c1':%d}"::formatted).collect(Collectors.joining()),
+                "partitions times");
     }
 }

@@ -2,7 +2,9 @@ package io.tallyhouse.worker.ingest.rows;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import io.tallyhouse.worker.ingest.text.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** A table's columns as events name them, with any that a batch has added so far. It never changes. */
@@ -34,6 +37,9 @@ public final class Columns {
     private final int lastColumnId;
     private final List<PartitionSpec> specs;
     private final Supplier<Map<String, Integer>> formerIds;
+    /** SQL cannot tell these from a column of the same name in any case. */
+    private final Supplier<Set<String>> foldedPaths;
+
     private final Map<String, Integer> positions = new HashMap<>();
     private final Map<String, Integer> foldedPositions = new HashMap<>();
 
@@ -44,6 +50,9 @@ public final class Columns {
         this.lastColumnId = lastColumnId;
         this.specs = specs;
         this.formerIds = formerIds;
+        this.foldedPaths = Suppliers.memoize(() -> TypeUtil.indexByName(schema.asStruct()).keySet().stream()
+                .map(Ascii::toLowerCase)
+                .collect(Collectors.toSet()));
         for (NestedField column : schema.columns()) {
             foldedPositions.merge(fold(column.name()), positions.size(), (_, _) -> AMBIGUOUS);
             positions.put(column.name(), positions.size());
@@ -86,7 +95,7 @@ public final class Columns {
                 "a column's name has 1 to %s bytes, and no control characters",
                 MAX_NAME_CHARS);
         checkArgument(!MetadataColumns.isMetadataColumn(name), "Iceberg reserves this name");
-        checkArgument(schema.findField(name) == null, "a nested field has this name");
+        checkArgument(!foldedPaths.get().contains(Ascii.toLowerCase(name)), "a nested field has this name");
         checkArgument(
                 specs.stream()
                         .flatMap(spec -> spec.fields().stream())

@@ -1,7 +1,9 @@
 package io.tallyhouse.worker.ingest.rows;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tallyhouse.data.parquet.MapEntries;
 import io.tallyhouse.worker.ingest.text.Event;
 import io.tallyhouse.worker.ingest.text.JsonSyntax;
 import io.tallyhouse.worker.ingest.text.Value;
@@ -10,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,8 +42,7 @@ record Converter(Scalars scalars, LongConsumer memory) {
     @Nullable
     Object read(@Nullable Value value, NestedField column) {
         Type type = column.type();
-        if (value == null
-                || (value.kind() == Kind.CELL && !isString(type) && value.text().isBlank())) {
+        if (value == null || isEmptyCell(value, type)) {
             checkArgument(column.isOptional(), "it is required");
             return null;
         }
@@ -51,13 +51,13 @@ record Converter(Scalars scalars, LongConsumer memory) {
                 case Types.StructType struct -> struct(nested(value, Kind.OBJECT), struct);
                 case Types.ListType list -> list(nested(value, Kind.ARRAY), list);
                 case Types.MapType map -> map(nested(value, Kind.OBJECT), map);
-                case Types.StringType _ when JSON_COLUMN.equals(column.doc()) -> Scalars.utf8(json(value));
+                case Types.StringType _ when ExactValues.holdsJson(column) -> Scalars.utf8(json(value));
                 case Types.StringType _ when MIXED_COLUMN.equals(column.doc()) -> Scalars.utf8(value.text());
                 default -> scalars.read(value, type);
             };
             memory.accept(result instanceof ByteBuffer bytes ? BUFFER_BYTES + bytes.remaining() : OBJECT_BYTES);
             return result;
-        } catch (IllegalArgumentException | DateTimeException unfit) {
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException unfit) {
             String typeName = type.isNestedType() ? type.typeId().name().toLowerCase(Locale.ROOT) : type.toString();
             throw new IllegalArgumentException(
                     "%s does not fit %s: %s".formatted(value, typeName, unfit.getMessage()), unfit);
@@ -95,14 +95,20 @@ record Converter(Scalars scalars, LongConsumer memory) {
     }
 
     private Map<?, ?> map(Value object, Types.MapType map) {
-        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        MapEntries entries = new MapEntries();
+        Set<@Nullable Object> keys = new HashSet<>();
         JsonSyntax.forEachMember(object, member -> {
             memory.accept(2 * OBJECT_BYTES);
-            // As a cell, the empty key of no bytes would be taken for a null.
-            Kind kind = map.keyType().typeId() == Type.TypeID.BINARY ? Kind.STRING : Kind.CELL;
-            Object key = read(new Value(kind, member.name()), map.fields().getFirst());
-            checkArgument(!entries.containsKey(key), "'%s' is there twice", member.name());
-            entries.put(key, member(member, map.fields().getLast()));
+            Object key = read(new Value(Kind.CELL, member.name()), map.fields().getFirst());
+            // Buffers whose hashes collide would be compared one by one, and strings are kept in order.
+            checkArgument(
+                    keys.add(
+                            key instanceof ByteBuffer bytes
+                                    ? ISO_8859_1.decode(bytes.duplicate()).toString()
+                                    : key),
+                    "'%s' is there twice",
+                    member.name());
+            entries.add(key, member(member, map.fields().getLast()));
         });
         return entries;
     }
@@ -129,7 +135,11 @@ record Converter(Scalars scalars, LongConsumer memory) {
         return parsed == null ? "null" : parsed.toJson();
     }
 
-    private static boolean isString(Type type) {
-        return type.typeId() == Type.TypeID.STRING;
+    /** A quoted empty cell is a value only in the types that have an empty one. */
+    private static boolean isEmptyCell(Value value, Type type) {
+        return value.kind() == Kind.CELL
+                && value.text().isBlank()
+                && type.typeId() != Type.TypeID.STRING
+                && !(type.typeId() == Type.TypeID.BINARY && value.text().isEmpty());
     }
 }

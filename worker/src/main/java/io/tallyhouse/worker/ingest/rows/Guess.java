@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses a new column's type from all the values that one post has for it. */
 final class Guess {
-    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?");
+    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
     private static final Pattern DIALLING_CODE = Pattern.compile("\\+\\d+");
     private static final Pattern GROUPED_THOUSANDS =
-            Pattern.compile("[-+]?[1-9]\\d{0,2}((,\\d{3})+(\\.\\d+)?|(\\.\\d{3})+,\\d+)");
+            Pattern.compile("[-+]?[1-9]\\d{0,2}((?:,\\d{3})++(\\.\\d+)?|(?:\\.\\d{3})++,\\d+)");
 
     private static final Pattern ID_NAME = Pattern.compile("(?i:(.*[^a-z])?id)|.*[a-z](Id|ID)");
     private static final Type WIDE_DECIMAL = Types.DecimalType.of(38, 18);
@@ -99,14 +99,10 @@ final class Guess {
         return NestedField.optional(id, name, Types.StringType.get(), textComment());
     }
 
-    /** In JSON a string has quotes, which no comparison with it expects. */
+    /** Never {@code JSON}, even for objects: a later string would get quotes, which no comparison with it expects. */
     private @Nullable String textComment() {
-        if (kinds.equals(Set.of(Value.Kind.CELL)) || kinds.equals(Set.of(Value.Kind.STRING))) {
-            return null;
-        }
-        return shapes.contains(Shape.NESTED) && !kinds.contains(Value.Kind.STRING)
-                ? Converter.JSON_COLUMN
-                : Converter.MIXED_COLUMN;
+        boolean isText = kinds.equals(Set.of(Value.Kind.CELL)) || kinds.equals(Set.of(Value.Kind.STRING));
+        return isText ? null : Converter.MIXED_COLUMN;
     }
 
     private Type timeType() {

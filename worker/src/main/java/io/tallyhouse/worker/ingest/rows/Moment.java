@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record Moment(
         LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset offset) {
     private static final Pattern SPELLING = Pattern.compile(
-            "(\\d{4})[-/](\\d\\d?)[-/](\\d\\d?)"
+            "(\\d{4}|[-+]\\d{4,7})[-/](\\d\\d?)[-/](\\d\\d?)"
                     + "(?:[T ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?"
                     + " ?(?:(Z|UTC|GMT)|(?:UTC|GMT)?([-+]\\d\\d(?::?\\d\\d)?)(?: UTC)?)?)?",
             Pattern.CASE_INSENSITIVE);
@@ -62,7 +62,7 @@ record Moment(
 
     int days() {
         checkArgument(offset == null && (time == null || time.equals(LocalTime.MIDNIGHT)), "its time would be lost");
-        return DateTimeUtil.daysFromDate(date);
+        return Math.toIntExact(date.toEpochDay());
     }
 
     long localMicros() {

@@ -6,9 +6,11 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Partitions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 
@@ -21,6 +23,7 @@ final class PartitionedRows {
 
     private final PartitionSpec spec;
     private final Partitioner partitioner;
+    private final Set<Partition> seen = new HashSet<>();
     private final Map<Partition, List<StructLike>> rows = new LinkedHashMap<>();
 
     PartitionedRows(PartitionSpec spec) {
@@ -46,7 +49,7 @@ final class PartitionedRows {
     }
 
     private List<StructLike> open(Partition partition, long line) {
-        if (rows.size() == MAX_PARTITIONS) {
+        if (seen.add(partition) && seen.size() > MAX_PARTITIONS) {
             throw Failure.TOO_LARGE.because(
                     "line %d: one request's events may fall in at most %d partitions".formatted(line, MAX_PARTITIONS));
         }

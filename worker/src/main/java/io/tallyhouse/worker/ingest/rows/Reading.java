@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Types.NestedField;
@@ -22,6 +23,7 @@ final class Reading {
 
     private final Columns columns;
     private final Converter converter;
+    private final LongConsumer memory;
     private final List<NestedField> fields;
     private final int[] required;
     private final Set<String> ignored;
@@ -29,7 +31,9 @@ final class Reading {
     private final Map<String, Guess> guesses = new LinkedHashMap<>();
     private final BitSet filled = new BitSet();
 
-    Reading(Columns columns, Converter converter) {
+    /** @param memory is told what the names of fields take, which outlast the rows */
+    Reading(Columns columns, Converter converter, LongConsumer memory) {
+        this.memory = memory;
         this.columns = columns;
         this.converter = converter;
         ignored = converter.scalars().options().ignored().stream()
@@ -80,7 +84,7 @@ final class Reading {
     private int position(Event event, String name) {
         Integer position = positions.get(name);
         if (position == null) {
-            converter.memory().accept(NAME_BYTES + 2L * name.length());
+            memory.accept(NAME_BYTES + 2L * name.length());
             try {
                 position = ignored.contains(Columns.fold(name)) ? IGNORED : columns.position(name);
             } catch (IllegalArgumentException ambiguous) {

@@ -5,51 +5,75 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.worker.ingest.text.Event;
 import io.tallyhouse.worker.ingest.text.EventReader;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 
-/**
- * All of one post's events, as rows that the Parquet writer takes.
- *
- * @param columns the table's, and those that the post adds
- */
-public record Rows(Columns columns, Map<Partition, List<StructLike>> byPartition) {
+/** All of one post's events, checked, as rows that the Parquet writer takes. Only one lot of them is in memory at a time. */
+public final class Rows {
     private static final long MAX_TEXT_BYTES = 64 << 20;
+    private static final long LOT_BYTES = 192 << 20;
+    private static final int MAX_LOTS = 8;
+
+    private final EventPost post;
+    private final Columns columns;
+    private final PartitionSpec spec;
+    private final LongConsumer memory;
+    private final PartitionedRows lot;
+    private long lotBytes;
+    private int earlierLots;
+    private long files;
+    private long count;
+
+    private Rows(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
+        this.post = post;
+        this.columns = columns;
+        this.spec = spec;
+        this.memory = memory;
+        this.lot = new PartitionedRows(spec);
+    }
 
     /**
      * Refuses the post unless every value fits.
      *
      * @param eventTime a new field that must be read as a time
-     * @param memory is told roughly how many bytes the rows take, as they are made
+     * @param memory is told roughly how many bytes the rows take, as they are made and let go
      */
     public static Rows read(
             EventPost post, Columns columns, PartitionSpec spec, Optional<String> eventTime, LongConsumer memory) {
-        try (EventReader events = open(post)) {
-            Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')));
-            Reading reading = new Reading(columns, new Converter(scalars, memory));
-            PartitionedRows rows = new PartitionedRows(spec);
-            boolean any = false;
-            for (Event event = events.next(); event != null; event = events.next()) {
-                if (!any && events.delimiter().isPresent()) {
-                    reading.checkHeader(event);
-                }
-                any = true;
-                rows.add(reading.row(event), event.line());
-            }
-            if (!any) {
-                throw Failure.INVALID.because("there are no events");
-            }
-            if (reading.guesses().isEmpty()) {
-                return new Rows(columns, rows.rows());
-            }
-            // A new column's type depends on all of its values, so the post is read again.
-            rows.rows().clear();
-            return read(post, columns.with(reading.guesses(), eventTime), spec, eventTime, memory);
+        Rows rows = new Rows(post, columns, spec, memory);
+        Collection<Guess> guesses = rows.convert(_ -> {});
+        if (guesses.isEmpty()) {
+            return rows;
         }
+        // A new column's type depends on all of its values, so the post is read again.
+        rows.release();
+        return read(post, columns.with(guesses, eventTime), spec, eventTime, memory);
+    }
+
+    /** The table's, and those that the post adds. */
+    public Columns columns() {
+        return columns;
+    }
+
+    public boolean isOneLot() {
+        return earlierLots == 0;
+    }
+
+    /** Call it once. A post of several lots is read again, and each is let go when its turn is over. */
+    public void forEachLot(Consumer<Map<Partition, List<StructLike>>> each) {
+        Rows last = this;
+        if (!isOneLot()) {
+            release();
+            last = new Rows(post, columns, spec, memory);
+            last.convert(each);
+        }
+        each.accept(last.lot.rows());
     }
 
     /** Refuses the post as a new table with this spec and its schema would, and otherwise counts its rows. */
@@ -70,7 +94,54 @@ public record Rows(Columns columns, Map<Partition, List<StructLike>> byPartition
     }
 
     public long count() {
-        return byPartition.values().stream().mapToLong(List::size).sum();
+        return count;
+    }
+
+    /** Hands on every lot but the last, and returns the fields that have no column. */
+    private Collection<Guess> convert(Consumer<Map<Partition, List<StructLike>>> full) {
+        try (EventReader events = open(post)) {
+            Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')));
+            Reading reading = new Reading(columns, new Converter(scalars, this::hold), memory);
+            for (Event event = events.next(); event != null; event = events.next()) {
+                if (count++ == 0 && events.delimiter().isPresent()) {
+                    reading.checkHeader(event);
+                }
+                if (lotBytes > LOT_BYTES) {
+                    endLot(full);
+                }
+                lot.add(reading.row(event), event.line());
+            }
+            if (count == 0) {
+                throw Failure.INVALID.because("there are no events");
+            }
+            countFiles();
+            return reading.guesses();
+        }
+    }
+
+    private void endLot(Consumer<Map<Partition, List<StructLike>>> full) {
+        if (++earlierLots == MAX_LOTS) {
+            throw Failure.TOO_LARGE.because(
+                    "as rows, the post takes over %d MiB; send fewer at once".formatted((MAX_LOTS * LOT_BYTES) >> 20));
+        }
+        countFiles();
+        full.accept(lot.rows());
+        release();
+    }
+
+    private void countFiles() {
+        files += lot.rows().size();
+        FileCount.check(files, columns.schema().columns().size());
+    }
+
+    private void hold(long bytes) {
+        lotBytes += bytes;
+        memory.accept(bytes);
+    }
+
+    private void release() {
+        lot.rows().clear();
+        hold(-lotBytes);
     }
 
     private static EventReader open(EventPost post) {

@@ -78,15 +78,31 @@ final class CsvSyntax implements EventReader.Syntax {
         if (record.line() == 1 && names.equals(List.of("sep=", ""))) {
             return;
         }
-        header = names;
-        if (names.size() > 1
-                && record.fields().stream()
-                        .skip(1)
-                        .map(Event.Field::value)
-                        .allMatch(cell -> cell != null && cell.text().startsWith(" "))) {
+        boolean isPadded = names.size() > 1 && record.fields().stream().skip(1).allMatch(CsvSyntax::startsWithSpace);
+        if (isPadded) {
             int trim = CsvParser.Feature.TRIM_SPACES.getMask();
             parser.overrideFormatFeatures(trim, trim);
         }
+        header = record.fields().stream()
+                .map(cell -> name(record, cell, isPadded))
+                .toList();
+    }
+
+    /** The header was parsed before its padding was known, and so with the quotes that follow a space as text. */
+    private static String name(Event header, Event.Field cell, boolean isPadded) {
+        String text = text(cell);
+        if (!startsWithSpace(cell) || !text.startsWith("\"")) {
+            return text;
+        }
+        if (!isPadded || text.length() < 2 || !text.endsWith("\"")) {
+            throw header.refusal(
+                    text, "a quote after a space is ambiguous here; remove the spaces after the delimiters");
+        }
+        return text.substring(1, text.length() - 1).replace("\"\"", "\"").strip();
+    }
+
+    private static boolean startsWithSpace(Event.Field cell) {
+        return cell.value() != null && cell.value().text().startsWith(" ");
     }
 
     private @Nullable Event record() throws IOException {
