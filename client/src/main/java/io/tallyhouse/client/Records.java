@@ -2,6 +2,8 @@ package io.tallyhouse.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
 import io.tallyhouse.data.parquet.Struct;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Bounds;
@@ -28,10 +30,17 @@ import org.apache.iceberg.util.DateTimeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between Iceberg's generic records, which programs use, and rows as the Parquet reader and writer have them. */
-final class Records {
+public final class Records {
     private Records() {}
 
     static StructLike toRow(Types.StructType type, StructLike record) {
+        // Values are taken by position.
+        if (record instanceof Record named
+                && !named.struct().equals(type)
+                && !names(named.struct()).equals(names(type))) {
+            throw Failure.INVALID.because(
+                    "a record has the fields %s, but its column has %s".formatted(names(named.struct()), names(type)));
+        }
         List<@Nullable Object> values = new ArrayList<>(record.size());
         for (Types.NestedField field : type.fields()) {
             values.add(stored(field.type(), record.get(values.size(), Object.class)));
@@ -39,7 +48,7 @@ final class Records {
         return new Struct(values);
     }
 
-    static Record fromRow(Types.StructType type, StructLike row) {
+    public static Record fromRow(Types.StructType type, StructLike row) {
         Record record = GenericRecord.create(type);
         for (int position = 0; position < row.size(); position++) {
             record.set(position, generic(type.fields().get(position).type(), row.get(position, Object.class)));
@@ -72,7 +81,7 @@ final class Records {
             return null;
         }
         return switch (type.typeId()) {
-            case STRING -> ByteBuffer.wrap(((CharSequence) value).toString().getBytes(UTF_8));
+            case STRING -> utf8(((CharSequence) value).toString());
             case FIXED -> ByteBuffer.wrap((byte[]) value);
             case DATE -> Math.toIntExact(((LocalDate) value).toEpochDay());
             case TIME -> DateTimeUtil.microsFromTime((LocalTime) value);
@@ -84,6 +93,19 @@ final class Records {
             case LIST, MAP -> convertEach(type, value, Records::stored);
             default -> value;
         };
+    }
+
+    private static List<String> names(Types.StructType struct) {
+        return Lists.transform(struct.fields(), Types.NestedField::name);
+    }
+
+    private static ByteBuffer utf8(String text) {
+        try {
+            var _ = Utf8.encodedLength(text);
+        } catch (IllegalArgumentException unpaired) {
+            throw Failure.INVALID.because("a string has half of a surrogate pair, which UTF-8 cannot hold", unpaired);
+        }
+        return ByteBuffer.wrap(text.getBytes(UTF_8));
     }
 
     private static @Nullable Object generic(Type type, @Nullable Object value) {

@@ -28,8 +28,14 @@ public final class Tags {
         return tags;
     }
 
+    /** Moves the tag if it exists. */
     public void create(String name, long snapshotId) {
         rest.send("PUT", route.to(name), Map.of("snapshot-id", snapshotId), Resend.NEVER);
+    }
+
+    /** It is {@code ALREADY_EXISTS} if the tag keeps another snapshot. */
+    public void createIfAbsent(String name, long snapshotId) {
+        rest.send("PUT", route.to(name), Map.of("snapshot-id", snapshotId, "keep-existing", true), Resend.NEVER);
     }
 
     public void drop(String name) {

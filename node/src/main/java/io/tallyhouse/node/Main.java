@@ -1,8 +1,14 @@
 package io.tallyhouse.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.node.client.ExitCodes;
+import io.tallyhouse.node.client.UnfinishedException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.ServiceLoader;
@@ -30,7 +36,23 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        for (String argument : arguments) {
+            // The JVM has put this in place of the bytes that it could not decode.
+            if (argument.indexOf('\uFFFD') >= 0) {
+                System.err.printf(
+                        "tallyhouse: an argument is not text in the locale's encoding, %s, or holds U+FFFD: %s%n",
+                        System.getProperty("native.encoding"), argument);
+                System.exit(CommandLine.ExitCode.USAGE);
+            }
+        }
+        // System.out hides its errors from a writer, and replaces the characters that the locale lacks.
+        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+        int exitCode = commandLine().setOut(out).execute(arguments);
+        if (out.checkError() && exitCode == 0) {
+            System.err.println("tallyhouse: cannot write to standard output");
+            exitCode = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(exitCode);
     }
 
     public static CommandLine commandLine() {
@@ -46,7 +68,8 @@ public final class Main {
         String message = switch (problem instanceof UncheckedIOException unchecked ? unchecked.getCause() : problem) {
             // Its message is often the bare path.
             case FileSystemException file -> file.getClass().getSimpleName() + ": " + file.getMessage();
-            case IOException _, IllegalArgumentException _, RequestException _ -> problem.getMessage();
+            case IOException _, IllegalArgumentException _, RequestException _, UnfinishedException _ ->
+                problem.getMessage();
             case null, default -> throw problem;
         };
         command.getErr().println("tallyhouse: " + (message == null ? problem : message));

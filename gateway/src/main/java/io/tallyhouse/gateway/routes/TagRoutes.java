@@ -25,6 +25,7 @@ import java.util.function.UnaryOperator;
 /** Tags: named pins with no end. They are part of a table's definition, and Iceberg engines see the same ones. */
 public record TagRoutes(Backend backend) implements RouteSet {
     private static final String TAG = Routes.TABLE + "/tags/{tag}";
+    private static final String KEEP_EXISTING = "keep-existing";
     private static final int MAX_NAME_CHARS = 255;
     private static final int MAX_ATTEMPTS = 8;
 
@@ -52,14 +53,22 @@ public record TagRoutes(Backend backend) implements RouteSet {
         if (name.isEmpty() || name.length() > MAX_NAME_CHARS || name.equals("main")) {
             throw Failure.INVALID.because("a tag's name has 1 to " + MAX_NAME_CHARS + " characters, and is not 'main'");
         }
-        SnapshotChoice choice = SnapshotChoice.inBody(new Fields(request.json()));
+        Fields body = new Fields(request.json());
+        SnapshotChoice choice = SnapshotChoice.inBody(body, KEEP_EXISTING);
+        boolean keepsExisting = body.flag(KEEP_EXISTING);
         return backend.onTable(request, table -> {
             long snapshotId = choice.resolve(tables(), table)
                     .orElseGet(() -> tables().head(table).getSnapshotId());
             if (snapshotId == 0) {
                 throw Failure.INVALID.because("snapshot 0 is the empty table, which cannot be tagged");
             }
-            change(table, next -> withoutAge(next, name).putTags(name, snapshotId));
+            change(table, next -> {
+                long tagged = next.getTagsOrDefault(name, snapshotId);
+                if (keepsExisting && tagged != snapshotId) {
+                    throw Failure.ALREADY_EXISTS.because("the tag %s keeps snapshot %d".formatted(name, tagged));
+                }
+                return withoutAge(next, name).putTags(name, snapshotId);
+            });
             return Response.json(describe(name, snapshotId));
         });
     }

@@ -4,6 +4,7 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.CheckTotals;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -11,7 +12,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "check",
-        description = "Audit the catalog against the store while it serves. Exits with 1 if it finds a problem.",
+        description =
+                "Audit the catalog against the store while it serves. Exits with 1 if it finds a problem, and with 4 if it cannot finish.",
         footerHeading = ClientCommand.EXAMPLES,
         footer = "  tallyhouse check --dir /tmp/warehouse")
 public final class CheckCommand extends ClientCommand {
@@ -27,9 +29,17 @@ public final class CheckCommand extends ClientCommand {
             if (!stopped.isEmpty()) {
                 throw Failure.UNAVAILABLE.because(String.join("\n", stopped));
             }
-            CheckTotals totals = admin.check(this::print);
+            CheckTotals totals = check(admin);
             print(totals);
             return totals.problemCount() == 0 ? 0 : ExitCodes.FAILED;
+        }
+    }
+
+    private CheckTotals check(Admin admin) {
+        try {
+            return admin.check(this::print);
+        } catch (RequestException failed) {
+            throw Failure.UNAVAILABLE.because("the check could not finish: " + failed.getMessage(), failed);
         }
     }
 }

@@ -35,11 +35,11 @@ abstract class ClientCommand implements Subcommand {
                 throw new IOException("cannot write to standard output");
             }
         } catch (IOException failed) {
-            throw new UncheckedIOException(failed);
+            throw new UncheckedIOException(failed.getMessage(), failed);
         }
     }
 
     final void printSnapshotId(long snapshotId) {
-        print(Map.of("snapshot-id", snapshotId));
+        UnfinishedException.guard("the change was made", () -> print(Map.of("snapshot-id", snapshotId)));
     }
 }

@@ -8,10 +8,17 @@ public final class ExitCodes {
     static final int CONFLICT = 3;
     static final int UNAVAILABLE = 4;
     static final int UNKNOWN = 5;
+    static final int UNFINISHED = 6;
 
     private ExitCodes() {}
 
     public static int of(Throwable problem) {
+        if (problem instanceof UnfinishedException) {
+            // The codes that invite another run would be false now. A refusal or a doubt is still one.
+            return problem.getCause() instanceof RequestException cause && (of(cause) == FAILED || of(cause) == UNKNOWN)
+                    ? of(cause)
+                    : UNFINISHED;
+        }
         if (!(problem instanceof RequestException request)) {
             return FAILED;
         }

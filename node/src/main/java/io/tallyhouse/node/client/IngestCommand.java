@@ -1,5 +1,6 @@
 package io.tallyhouse.node.client;
 
+import com.google.common.base.Suppliers;
 import io.tallyhouse.client.Events;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
@@ -12,7 +13,7 @@ import io.tallyhouse.worker.ingest.text.Event;
 import io.tallyhouse.worker.ingest.text.EventReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -27,7 +28,6 @@ import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,8 +47,8 @@ import picocli.CommandLine.Parameters;
             "  tallyhouse ingest shop.orders export.csv -o timezone=Europe/Berlin -o decimal-mark=comma"
         })
 public final class IngestCommand extends ClientCommand {
-    private static final Set<String> OPTIONS =
-            Set.of("format", "charset", "delimiter", "decimal-mark", "timezone", "epoch-unit", "ignore");
+    private static final Set<String> OPTIONS = Set.of(
+            "format", "charset", "delimiter", "decimal-mark", "timezone", "epoch-unit", "ignore", "partition-by");
 
     @Parameters(index = "0", paramLabel = TABLE)
     String table;
@@ -70,7 +70,7 @@ public final class IngestCommand extends ClientCommand {
             names = {"-o", "--option"},
             paramLabel = "NAME=VALUE",
             description =
-                    "How to read the file: format, charset, delimiter, decimal-mark, timezone, epoch-unit or ignore.")
+                    "How to read the file: format, charset, delimiter, decimal-mark, timezone, epoch-unit, ignore or partition-by.")
     Map<String, String> given = new HashMap<>();
 
     @Option(
@@ -86,7 +86,8 @@ public final class IngestCommand extends ClientCommand {
             names = "--key",
             paramLabel = "UUID",
             description = "The key of the first request, to resend one whose outcome is unknown.")
-    UUID key = UUIDUtil.generateUuidV7();
+    @Nullable
+    UUID key;
 
     @Mixin
     TenantOptions options;
@@ -96,87 +97,118 @@ public final class IngestCommand extends ClientCommand {
         if (!OPTIONS.containsAll(given.keySet())) {
             throw Failure.INVALID.because("the options are " + new TreeSet<>(OPTIONS));
         }
+        if (partitionBy != null) {
+            given.put("partition-by", partitionBy);
+        }
         EventOptions reading = EventOptions.parse(name -> Optional.ofNullable(given.get(name)));
         TableIdentifier name = Names.table(table);
-        options.asTenant(tenant -> {
-            if (ParquetEvents.isParquet(file)) {
-                try (ParquetEvents rows = new ParquetEvents(file, reading.ignored())) {
-                    send(tableFor(rows, reading, tenant, name).events(), rows::next, Optional.empty());
+        IngestProgress progress = new IngestProgress(skipped, key);
+        Thread interrupted = new Thread(() -> spec.commandLine().getErr().println("Stopped. " + progress.stop()));
+        Runtime.getRuntime().addShutdownHook(interrupted);
+        try {
+            options.asTenant(tenant -> {
+                if (ParquetEvents.isParquet(file)) {
+                    sendParquet(tenant, name, reading, progress);
+                } else {
+                    sendText(tenant, name, reading, progress);
                 }
-                return;
-            }
-            try (InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file);
-                    EventReader text = new EventReader(bytes, reading, Long.MAX_VALUE - 1)) {
-                Events events = tenant.events(name).with("create", Boolean.toString(create));
-                send(
-                        partitionBy == null ? events : events.with("partition-by", partitionBy),
-                        text::next,
-                        text.delimiter());
-            }
-        });
+            });
+        } catch (RequestException | UncheckedIOException failed) {
+            throw progress.explain(file + ": " + failed.getMessage(), failed);
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(interrupted);
+        }
         return 0;
     }
 
-    /** Parquet says what its types are, so none is guessed. */
-    private Table tableFor(ParquetEvents rows, EventOptions reading, Tenant tenant, TableIdentifier name)
+    private void sendText(Tenant tenant, TableIdentifier name, EventOptions reading, IngestProgress progress)
             throws IOException {
-        Table target;
-        try {
-            target = tenant.table(name);
-        } catch (RequestException missing) {
-            if (!create || missing.failure() != Failure.NO_SUCH_TABLE) {
-                throw missing;
-            }
-            Schema schema = rows.schema();
-            PartitionSpec byDay = EventDefinitions.byDay(schema, Optional.ofNullable(partitionBy));
-            // A first part that is refused must leave no table behind.
-            try (ParquetEvents again = new ParquetEvents(file, reading.ignored())) {
-                skip(again::next);
-                EventPart.read(again::next, Optional.empty(), partChars).rehearse(byDay, given);
-            }
-            target = tenant.createTable(name, schema, byDay, Map.of());
+        try (InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+                EventReader text = new EventReader(bytes, reading, Long.MAX_VALUE - 1)) {
+            // Only a part that makes the table goes by name, which may pass to another table at any time.
+            Optional<Events> existing = find(tenant, name).map(Table::events);
+            send(
+                    existing.orElseGet(() -> tenant.events(name).with("create", Boolean.toString(create))),
+                    Suppliers.memoize(
+                            () -> existing.orElseGet(() -> tenant.table(name).events())),
+                    text::next,
+                    text.delimiter(),
+                    progress);
         }
-        rows.checkColumns(target.schema());
-        return target;
     }
 
-    private void send(Events route, Supplier<@Nullable Event> source, Optional<Character> delimiter) {
+    private void sendParquet(Tenant tenant, TableIdentifier name, EventOptions reading, IngestProgress progress)
+            throws IOException {
+        try (ParquetEvents rows = new ParquetEvents(file, reading.ignored())) {
+            Table target = create ? find(tenant, name).orElse(null) : tenant.table(name);
+            if (target == null) {
+                target = createTable(tenant, name, reading);
+                progress.tableWasMade();
+            }
+            rows.fit(target.schema());
+            send(target.events(), target::events, rows::next, Optional.empty(), progress);
+        }
+    }
+
+    private static Optional<Table> find(Tenant tenant, TableIdentifier name) {
+        try {
+            return Optional.of(tenant.table(name));
+        } catch (RequestException missing) {
+            if (missing.failure() != Failure.NO_SUCH_TABLE) {
+                throw missing;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Parquet says what its types are, so none is guessed. A first part that is refused leaves no table behind. */
+    private Table createTable(Tenant tenant, TableIdentifier name, EventOptions reading) throws IOException {
+        try (ParquetEvents rows = new ParquetEvents(file, reading.ignored())) {
+            Schema schema = rows.schema();
+            PartitionSpec byDay = EventDefinitions.byDay(schema, Optional.ofNullable(given.get("partition-by")));
+            rows.fit(schema);
+            skip(rows::next);
+            EventPart.read(rows::next, Optional.empty(), partChars).rehearse(byDay, given);
+            return tenant.createTable(name, schema, byDay, Map.of());
+        }
+    }
+
+    private void send(
+            Events first,
+            Supplier<Events> later,
+            Supplier<@Nullable Event> source,
+            Optional<Character> delimiter,
+            IngestProgress progress) {
+        long startNanos = System.nanoTime();
+        skip(source);
+        Receipt last = null;
+        while (true) {
+            EventPart part = EventPart.read(source, delimiter, partChars);
+            if (part.isEmpty()) {
+                break;
+            }
+            Events events = EventPart.describe(withOptions(last == null ? first : later.get()), delimiter);
+            last = progress.send(partKey -> part.post(events, partKey));
+            spec.commandLine()
+                    .getErr()
+                    .printf(
+                            Locale.ROOT,
+                            "%,d events in, %,.0f a second%n",
+                            progress.events(),
+                            (progress.events() - skipped) * 1e9 / (System.nanoTime() - startNanos));
+        }
+        if (last == null) {
+            throw Failure.INVALID.because("there are no events");
+        }
+        print(new TreeMap<>(Map.of("snapshot-id", last.snapshotId(), "rows", progress.events() - skipped)));
+    }
+
+    private Events withOptions(Events route) {
         Events events = route;
         for (Map.Entry<String, String> option : given.entrySet()) {
             events = events.with(option.getKey(), option.getValue());
         }
-        events = EventPart.describe(events, delimiter);
-        PrintWriter progress = spec.commandLine().getErr();
-        Thread interrupted = new Thread(() -> progress.println("Stopped. " + howToGoOn(true)));
-        Runtime.getRuntime().addShutdownHook(interrupted);
-        long before = skipped;
-        long startNanos = System.nanoTime();
-        try {
-            skip(source);
-            Receipt last = null;
-            for (EventPart part = EventPart.read(source, delimiter, partChars);
-                    !part.isEmpty();
-                    part = EventPart.read(source, delimiter, partChars)) {
-                last = part.post(events, key);
-                advance(last.rows());
-                progress.printf(
-                        Locale.ROOT,
-                        "%,d events in, %,.0f a second%n",
-                        skipped,
-                        (skipped - before) * 1e9 / (System.nanoTime() - startNanos));
-            }
-            if (last == null) {
-                throw Failure.INVALID.because("there are no events");
-            }
-            print(new TreeMap<>(Map.of("snapshot-id", last.snapshotId(), "rows", skipped - before)));
-        } catch (RequestException failed) {
-            throw failed.failure()
-                    .because(
-                            file + ": " + failed.getMessage() + "\n" + howToGoOn(failed.failure() == Failure.UNKNOWN),
-                            failed);
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(interrupted);
-        }
+        return events;
     }
 
     private void skip(Supplier<@Nullable Event> source) {
@@ -185,20 +217,5 @@ public final class IngestCommand extends ClientCommand {
                 throw Failure.INVALID.because("there are only %d events to skip".formatted(passed));
             }
         }
-    }
-
-    private synchronized void advance(long rows) {
-        skipped += rows;
-        key = UUIDUtil.generateUuidV7();
-    }
-
-    private synchronized String howToGoOn(boolean unknown) {
-        if (unknown) {
-            return "The first %d events are in, and the next part may be. To go on, add --skip %d --key %s"
-                    .formatted(skipped, skipped, key);
-        }
-        return skipped == 0
-                ? "Nothing was added."
-                : "The first %d events are in. To go on, add --skip %d".formatted(skipped, skipped);
     }
 }

@@ -3,17 +3,26 @@ package io.tallyhouse.node.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
+import io.tallyhouse.data.parquet.PageCodecs;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.worker.ingest.rows.ExactValues;
 import io.tallyhouse.worker.ingest.text.Event;
+import io.tallyhouse.worker.ingest.text.JsonSyntax;
+import io.tallyhouse.worker.ingest.text.Value;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.ParquetReadOptions;
@@ -25,6 +34,7 @@ import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +44,7 @@ final class ParquetEvents implements Closeable {
 
     private final ParquetFileReader file;
     private final MessageType columns;
+    private final Set<String> jsonColumns = new HashSet<>();
     private @Nullable RecordReader<Group> group;
     private long leftInGroup;
     private long row;
@@ -71,27 +82,87 @@ final class ParquetEvents implements Closeable {
         return ParquetTypes.schema(columns);
     }
 
-    /** Refuses what the server could only take by guessing a type, or by taking bytes for their hex. */
-    void checkColumns(Schema table) {
-        for (var column : columns.getFields()) {
-            NestedField target = table.caseInsensitiveFindField(column.getName());
+    /** Prepares the rows for a table. Refuses what the server could only take by guessing a type, or would misread. */
+    void fit(Schema table) {
+        for (NestedField column : schema().columns()) {
+            NestedField target = find(table.asStruct(), column.name());
             if (target == null) {
                 throw Failure.INVALID.because("the table has no column '%s'; add it, or leave it out with -o ignore=%s"
-                        .formatted(column.getName(), column.getName()));
+                        .formatted(column.name(), column.name()));
             }
-            if (column.isPrimitive()
-                    && ParquetValues.isBytes(column.asPrimitiveType())
-                    && target.type().equals(Types.StringType.get())) {
-                throw Failure.INVALID.because(
-                        "column '%s' holds bytes in the file, and text in the table".formatted(column.getName()));
+            if (ExactValues.holdsJson(target) && column.type() instanceof Types.StringType) {
+                jsonColumns.add(column.name());
+            } else if (!LogicalTypeAnnotation.unknownType()
+                    .equals(columns.getType(column.name()).getLogicalTypeAnnotation())) {
+                requireSameReading(column.name(), column.type(), target);
             }
         }
+    }
+
+    private static @Nullable NestedField find(Types.StructType struct, String name) {
+        List<NestedField> alike = struct.fields().stream()
+                .filter(field -> field.name().equalsIgnoreCase(name))
+                .toList();
+        return alike.size() == 1 ? alike.getFirst() : struct.field(name);
+    }
+
+    /** On their way, bytes are hex and JSON is a string, so only the two types together say what a string stands for. */
+    private static void requireSameReading(String path, Type stored, NestedField target) {
+        Type wanted = target.type();
+        if (stored.isStructType() && wanted.isStructType()) {
+            for (NestedField field : stored.asStructType().fields()) {
+                NestedField inner = find(wanted.asStructType(), field.name());
+                if (inner != null) {
+                    requireSameReading(path + "." + field.name(), field.type(), inner);
+                }
+            }
+        } else if (stored.isNestedType() && stored.typeId() == wanted.typeId()) {
+            Streams.forEachPair(
+                    stored.asNestedType().fields().stream(),
+                    wanted.asNestedType().fields().stream(),
+                    (part, inner) -> requireSameReading(path + "." + part.name(), part.type(), inner));
+        } else if ((holdsBytes(stored) || holdsBytes(wanted)) && !(isBytes(stored) && isBytes(wanted))) {
+            throw Failure.INVALID.because(
+                    "column '%s' holds %s in the file, and %s in the table".formatted(path, stored, wanted));
+        } else if (ExactValues.holdsJson(target) && stored instanceof Types.StringType) {
+            throw Failure.INVALID.because(
+                    "column '%s' holds JSON inside another column; post the file whole".formatted(path));
+        }
+    }
+
+    private static boolean holdsBytes(Type type) {
+        return TypeUtil.find(type, ParquetEvents::isBytes) != null;
+    }
+
+    private static boolean isBytes(Type type) {
+        return type instanceof Types.BinaryType || type instanceof Types.FixedType;
+    }
+
+    /** Text for a column of JSON is JSON already, as an export of that column has it. */
+    private Event withJson(Event read) {
+        Event event = new Event(read.line());
+        for (Event.Field field : read.fields()) {
+            Value value = field.value();
+            try {
+                event.add(
+                        field.name(),
+                        value != null && jsonColumns.contains(field.name()) ? JsonSyntax.parse(value.text()) : value);
+            } catch (IllegalArgumentException notJson) {
+                throw read.refusal(field.name(), "its column holds JSON, and " + notJson.getMessage());
+            }
+        }
+        return event;
     }
 
     @Nullable
     Event next() {
         try {
             while (leftInGroup == 0) {
+                file.getRowGroups().stream()
+                        .limit(1)
+                        .flatMap(first -> first.getColumns().stream())
+                        .forEach(chunk ->
+                                PageCodecs.requireKnown(chunk.getCodec().getParquetCompressionCodec()));
                 PageReadStore pages = file.readNextRowGroup();
                 if (pages == null) {
                     return null;
@@ -102,7 +173,7 @@ final class ParquetEvents implements Closeable {
                         .getRecordReader(pages, new GroupRecordConverter(columns));
             }
             leftInGroup--;
-            return ParquetValues.fields(requireNonNull(group).read(), ++row);
+            return withJson(ParquetValues.fields(requireNonNull(group).read(), ++row));
         } catch (IOException | RuntimeException | LinkageError problem) {
             throw Failure.INVALID.because(
                     "cannot read on from row %d: %s".formatted(row, problem.getMessage()), problem);

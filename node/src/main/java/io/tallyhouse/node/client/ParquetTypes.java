@@ -1,5 +1,6 @@
 package io.tallyhouse.node.client;
 
+import io.tallyhouse.model.Failure;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Type;
@@ -49,8 +50,12 @@ final class ParquetTypes {
                 ParquetValues.wrapsElements(group)
                         ? Types.ListType.ofOptional(nextId(), inner(group, 0))
                         : field(group.getType(0));
-            case MapLogicalTypeAnnotation _ ->
-                Types.MapType.ofOptional(nextId(), nextId(), inner(group, 0), inner(group, 1));
+            case MapLogicalTypeAnnotation _ -> {
+                if (group.getType(0).asGroupType().getFieldCount() != 2) {
+                    throw Failure.INVALID.because("column '%s' is a map without values".formatted(group.getName()));
+                }
+                yield Types.MapType.ofOptional(nextId(), nextId(), inner(group, 0), inner(group, 1));
+            }
             case null, default -> struct(group);
         };
     }

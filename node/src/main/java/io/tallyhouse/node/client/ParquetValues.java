@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Range;
 import io.tallyhouse.worker.ingest.text.Event;
 import io.tallyhouse.worker.ingest.text.Value;
 import io.tallyhouse.worker.ingest.text.Value.Kind;
@@ -40,12 +41,12 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Spells Parquet's values as JSON, exactly. Iceberg's reader would take nanoseconds for microseconds. */
 final class ParquetValues {
+    private static final Range<Double> LARGE_WHOLE_NUMBERS = Range.closed(0x1p53, 1e38);
     private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
     private ParquetValues() {}
@@ -56,12 +57,6 @@ final class ParquetValues {
             event.add(struct.getType().getFieldName(field), field(struct, field));
         }
         return event;
-    }
-
-    static boolean isBytes(PrimitiveType type) {
-        return type.getLogicalTypeAnnotation() == null
-                && (type.getPrimitiveTypeName() == PrimitiveTypeName.BINARY
-                        || type.getPrimitiveTypeName() == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY);
     }
 
     private static @Nullable Value field(Group parent, int field) {
@@ -133,6 +128,10 @@ final class ParquetValues {
     }
 
     private static Value real(double number) {
+        // The shortest spelling of such a number is another whole number, which a long or a decimal would keep.
+        if (LARGE_WHOLE_NUMBERS.contains(Math.abs(number))) {
+            return new Value(Kind.NUMBER, new BigDecimal(number).toPlainString());
+        }
         return new Value(Double.isFinite(number) ? Kind.NUMBER : Kind.STRING, Double.toString(number));
     }
 

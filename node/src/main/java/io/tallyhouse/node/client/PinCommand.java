@@ -1,6 +1,7 @@
 package io.tallyhouse.node.client;
 
 import io.tallyhouse.client.Pin;
+import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -39,6 +40,10 @@ public final class PinCommand extends ClientCommand {
                 child.environment().put("TALLYHOUSE_PIN_ID", pin.id());
                 child.environment().put("TALLYHOUSE_SNAPSHOT_ID", Long.toString(pin.snapshotId()));
                 exitCode = child.start().waitFor();
+                if (exitCode == 0 && !pin.isHeld()) {
+                    throw Failure.EXPIRED.because(
+                            "the pin could not be renewed until the command ended, so files that it read may have been deleted");
+                }
             }
         });
         return exitCode;

@@ -35,6 +35,18 @@ final class QueryOutput {
     boolean quiet;
 
     private long loggedSeconds;
+    private int finished;
+    private boolean sawWrite;
+
+    /** How many of the statements that were shown succeeded, whether or not their rows could be printed. */
+    int finished() {
+        return finished;
+    }
+
+    /** Whether any statement that was shown changed something. */
+    boolean sawWrite() {
+        return sawWrite;
+    }
 
     static boolean atTerminal() {
         return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
@@ -57,6 +69,8 @@ final class QueryOutput {
             notes.flush();
         }
         Long changed = result.rowsChanged();
+        finished++;
+        sawWrite |= changed != null;
         if (result.pages() > 0 && (changed == null || format != RowFormat.TABLE)) {
             format.print(query.rows(), command.getOut());
         }

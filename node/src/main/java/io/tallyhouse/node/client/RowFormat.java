@@ -7,11 +7,13 @@ import com.google.common.base.Enums;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.http.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -31,6 +33,8 @@ public enum RowFormat {
     CSV,
     RAW_CSV;
 
+    private static final String UNWRITABLE = "cannot write to standard output";
+    private static final Range<Double> PLAIN_MAGNITUDES = Range.closedOpen(1e-6, 1e21);
     private static final int MEASURED_ROWS = 1000;
     private static final int MAX_PADDED_CHARS = 80;
     private static final Pattern NUMERIC = Pattern.compile("int|long|float|double|decimal.*");
@@ -72,7 +76,7 @@ public enum RowFormat {
         for (; !batch.isEmpty(); batch = next(batches)) {
             out.print(batch.stream().map(line).collect(Collectors.joining("\n", "", "\n")));
             if (out.checkError()) {
-                throw new UncheckedIOException(new IOException("cannot write to standard output"));
+                throw new UncheckedIOException(UNWRITABLE, new IOException(UNWRITABLE));
             }
         }
     }
@@ -126,6 +130,11 @@ public enum RowFormat {
     }
 
     private static String text(JsonNode value) {
+        if (value.isFloatingPointNumber() && PLAIN_MAGNITUDES.contains(Math.abs(value.doubleValue()))) {
+            // Java's own spelling has an exponent from ten million on.
+            BigDecimal number = value.decimalValue().stripTrailingZeros();
+            return number.setScale(Math.max(1, number.scale())).toPlainString();
+        }
         return value.isContainerNode() ? value.toString() : value.asText();
     }
 

@@ -2,11 +2,20 @@ package io.tallyhouse.node.client;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.events.EventOptions;
+import io.tallyhouse.worker.ingest.text.Event;
+import io.tallyhouse.worker.ingest.text.EventReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
 import picocli.CommandLine.Parameters;
 
 /** Rows on their way into a table. */
@@ -19,14 +28,26 @@ final class RowInput {
 
     /** @param writer is given at least one row */
     <T> T give(Table target, Function<Iterable<Record>, T> writer) throws IOException {
-        try (JsonLines lines = new JsonLines(file)) {
-            Iterator<Record> rows = lines.<Record>as(
-                            json -> RowJson.parse(target.schema().asStruct(), json))
+        EventOptions json = EventOptions.parse(name -> Optional.of("json").filter(_ -> name.equals("format")));
+        try (InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file);
+                EventReader events = new EventReader(bytes, json, Long.MAX_VALUE - 1)) {
+            Types.StructType columns = target.schema().asStruct();
+            Iterator<Record> rows = Stream.generate(events::next)
+                    .takeWhile(Objects::nonNull)
+                    .map(event -> parse(columns, event))
                     .iterator();
             if (!rows.hasNext()) {
                 throw Failure.INVALID.because(file + " has no rows");
             }
             return writer.apply(() -> rows);
+        }
+    }
+
+    private Record parse(Types.StructType columns, Event event) {
+        try {
+            return RowJson.parse(columns, event.fields());
+        } catch (IllegalArgumentException unfit) {
+            throw Failure.INVALID.because("%s, line %d: %s".formatted(file, event.line(), unfit.getMessage()), unfit);
         }
     }
 }

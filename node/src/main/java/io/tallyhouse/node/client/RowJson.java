@@ -1,43 +1,38 @@
 package io.tallyhouse.node.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.DoubleNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Preconditions;
+import io.tallyhouse.client.Records;
+import io.tallyhouse.data.parquet.Struct;
+import io.tallyhouse.worker.ingest.rows.ExactValues;
+import io.tallyhouse.worker.ingest.text.Event;
+import io.tallyhouse.worker.ingest.text.JsonSyntax;
+import io.tallyhouse.worker.ingest.text.Value;
+import io.tallyhouse.worker.ingest.text.Value.Kind;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import org.apache.iceberg.SingleValueParser;
-import org.apache.iceberg.data.GenericDataUtil;
-import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.Record;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
-/** Rows as JSON objects by column name. Values take Iceberg's JSON forms; nothing is guessed or dropped. */
+/** Rows as JSON objects by column name. Values are read as in events, but no name is guessed and no column added. */
 final class RowJson {
     private RowJson() {}
 
     /** @throws IllegalArgumentException naming the field that does not fit */
-    static Record parse(Types.StructType struct, JsonNode json) {
-        Preconditions.checkArgument(json.isObject(), "expected an object");
-        json.fieldNames()
-                .forEachRemaining(
-                        name -> Preconditions.checkArgument(struct.field(name) != null, "there is no column %s", name));
-        Record row = GenericRecord.create(struct);
-        struct.fields().forEach(field -> row.setField(field.name(), parse(field, json.path(field.name()))));
-        return row;
+    static Record parse(Types.StructType struct, List<Event.Field> members) {
+        return Records.fromRow(struct, parseStruct(struct, members));
     }
 
     /** Plain maps, lists, numbers and strings. */
@@ -64,55 +59,53 @@ final class RowJson {
         };
     }
 
-    private static @Nullable Object parse(NestedField field, JsonNode json) {
-        if (json.isNull() || json.isMissingNode()) {
+    private static StructLike parseStruct(Types.StructType struct, List<Event.Field> members) {
+        Map<String, @Nullable Value> values = new HashMap<>();
+        for (Event.Field member : members) {
+            Preconditions.checkArgument(struct.field(member.name()) != null, "there is no column %s", member.name());
+            Preconditions.checkArgument(!values.containsKey(member.name()), "%s is there twice", member.name());
+            values.put(member.name(), member.value());
+        }
+        List<@Nullable Object> row = new ArrayList<>();
+        struct.fields().forEach(field -> row.add(parse(field, values.get(field.name()))));
+        return new Struct(row);
+    }
+
+    private static @Nullable Object parse(NestedField field, @Nullable Value value) {
+        if (value == null) {
             Preconditions.checkArgument(field.isOptional(), "%s is required", field.name());
             return null;
         }
         try {
             return switch (field.type()) {
-                case Types.StructType struct -> parse(struct, json);
-                case Types.ListType list -> parseList(list, json);
-                case Types.MapType map -> parseMap(map, json);
-                default -> parsePrimitive(field.type(), json);
+                case Types.StructType struct -> parseStruct(struct, members(value, Kind.OBJECT));
+                case Types.ListType list ->
+                    members(value, Kind.ARRAY).stream()
+                            .map(element -> parse(list.fields().getFirst(), element.value()))
+                            .toList();
+                case Types.MapType map -> parseMap(map, members(value, Kind.OBJECT));
+                default -> ExactValues.read(value, field.type());
             };
-        } catch (IllegalArgumentException | DateTimeException unfit) {
+        } catch (IllegalArgumentException unfit) {
             throw new IllegalArgumentException(field.name() + ": " + unfit.getMessage(), unfit);
         }
     }
 
-    private static List<?> parseList(Types.ListType list, JsonNode json) {
-        Preconditions.checkArgument(json.isArray(), "expected an array");
-        return json.valueStream()
-                .map(element -> parse(list.fields().getFirst(), element))
-                .toList();
-    }
-
-    private static Map<?, ?> parseMap(Types.MapType map, JsonNode json) {
-        Preconditions.checkArgument(json.isObject(), "expected an object");
+    private static Map<?, ?> parseMap(Types.MapType map, List<Event.Field> members) {
         Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
-        json.forEachEntry((key, value) -> entries.put(
-                parse(map.fields().getFirst(), new TextNode(key)),
-                parse(map.fields().getLast(), value)));
+        for (Event.Field member : members) {
+            Object key = parse(map.fields().getFirst(), new Value(Kind.CELL, member.name()));
+            Preconditions.checkArgument(!entries.containsKey(key), "%s is there twice", member.name());
+            entries.put(key, parse(map.fields().getLast(), member.value()));
+        }
         return entries;
     }
 
-    /** Iceberg's parser takes neither 10 for a double nor a time outside UTC. */
-    private static Object parsePrimitive(Type type, JsonNode json) {
-        JsonNode strict = json;
-        if (json.isIntegralNumber() && (type instanceof Types.DoubleType || type instanceof Types.FloatType)) {
-            strict = new DoubleNode(json.doubleValue());
-        } else if (json.isTextual() && type.equals(Types.TimestampType.withZone())) {
-            Instant time = OffsetDateTime.parse(json.textValue()).toInstant();
-            Preconditions.checkArgument(
-                    time.truncatedTo(ChronoUnit.MICROS).equals(time), "%s is finer than a microsecond", json);
-            strict = new TextNode(time.toString());
-        }
-        Object value = SingleValueParser.fromJson(type, strict);
+    private static List<Event.Field> members(Value value, Kind kind) {
         Preconditions.checkArgument(
-                !(value instanceof Number number) || Double.isFinite(number.doubleValue()),
-                "the number is too large for a %s",
-                type);
-        return GenericDataUtil.internalToGeneric(type, value);
+                value.kind() == kind, "expected an %s", kind.name().toLowerCase(Locale.ROOT));
+        List<Event.Field> members = new ArrayList<>();
+        JsonSyntax.forEachMember(value, members::add);
+        return members;
     }
 }

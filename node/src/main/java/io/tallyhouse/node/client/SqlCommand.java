@@ -3,8 +3,11 @@ package io.tallyhouse.node.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,18 +60,32 @@ public final class SqlCommand extends ClientCommand {
                 } else if (detach) {
                     detach(queries, statements());
                 } else {
-                    statements().forEach(run);
+                    runAll(statements(), run);
                 }
             }
         });
         return 0;
     }
 
+    private void runAll(List<String> statements, Consumer<String> run) {
+        try {
+            statements.forEach(run);
+        } catch (RequestException | UncheckedIOException failed) {
+            throw output.sawWrite()
+                    ? UnfinishedException.after(
+                            output.finished() + " of " + statements.size()
+                                    + " statements finished, and their changes stay",
+                            failed)
+                    : failed;
+        }
+    }
+
     private void detach(Queries queries, List<String> statements) {
         if (statements.size() != 1) {
             throw Failure.INVALID.because("--detach takes one statement, not " + statements.size());
         }
-        print(queries.submit(statements.getFirst()).status());
+        Query query = queries.submit(statements.getFirst());
+        UnfinishedException.guard("query " + query.id() + " was submitted", () -> print(query.status()));
     }
 
     private List<String> statements() throws IOException {

@@ -1,5 +1,6 @@
 package io.tallyhouse.node.client;
 
+import io.tallyhouse.client.Table;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.util.List;
@@ -56,9 +57,11 @@ public final class TableCommand extends ClientCommand {
         } catch (ValidationException illegal) {
             throw Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal);
         }
-        options.asTenant(tenant -> print(tenant.createTable(
-                        Names.table(name), schema, partitionSpec, Objects.requireNonNullElse(properties, Map.of()))
-                .head()));
+        options.asTenant(tenant -> {
+            Table table = tenant.createTable(
+                    Names.table(name), schema, partitionSpec, Objects.requireNonNullElse(properties, Map.of()));
+            UnfinishedException.guard("the table was created", () -> print(table.head()));
+        });
     }
 
     @Command(description = "List the tables in a namespace.")
@@ -101,7 +104,7 @@ public final class TableCommand extends ClientCommand {
             throws IOException, InterruptedException {
         options.onTable(name, table -> {
             change.applyTo(table);
-            print(table.head());
+            UnfinishedException.guard("the table was altered", () -> print(table.head()));
         });
     }
 

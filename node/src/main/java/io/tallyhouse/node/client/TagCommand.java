@@ -36,7 +36,12 @@ public final class TagCommand extends ClientCommand {
                 throw Failure.ALREADY_EXISTS.because(
                         "the tag %s keeps snapshot %d; --replace moves it".formatted(tag, tagged));
             }
-            table.tags().create(tag, snapshotId);
+            if (replace) {
+                table.tags().create(tag, snapshotId);
+            } else {
+                // Another may have made it since the look above.
+                table.tags().createIfAbsent(tag, snapshotId);
+            }
             printSnapshotId(snapshotId);
         });
     }

@@ -4,7 +4,6 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.TenantCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,6 @@ import picocli.CommandLine.Parameters;
             "  tallyhouse tenant delete acme --wait --dir /tmp/warehouse"
         })
 public final class TenantCommand extends ClientCommand {
-    private static final Duration POLL = Duration.ofMillis(500);
 
     @Mixin
     Connection connection;
@@ -90,9 +88,7 @@ public final class TenantCommand extends ClientCommand {
             throws IOException, InterruptedException {
         connection.asAdmin(admin -> {
             admin.deleteTenant(name);
-            while (wait && admin.tenant(name).isPresent()) {
-                Thread.sleep(POLL);
-            }
+            Waiting.until(() -> !wait || admin.tenant(name).isEmpty());
         });
     }
 

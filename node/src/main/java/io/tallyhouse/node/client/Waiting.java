@@ -2,7 +2,9 @@ package io.tallyhouse.node.client;
 
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.model.RequestException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -16,8 +18,19 @@ final class Waiting {
 
     /** @param shown whether the node that answered has heard of the change */
     void until(Admin admin, Predicate<ClusterStatus> shown) throws InterruptedException {
-        while (wanted && !shown.and(ClusterStatus::settled).test(admin.cluster())) {
-            Thread.sleep(POLL);
+        if (wanted) {
+            until(() -> shown.and(ClusterStatus::settled).test(admin.cluster()));
+        }
+    }
+
+    /** Waits for the end of a change that has been decided. */
+    static void until(BooleanSupplier hasEnded) throws InterruptedException {
+        try {
+            while (!hasEnded.getAsBoolean()) {
+                Thread.sleep(POLL);
+            }
+        } catch (RequestException failed) {
+            throw UnfinishedException.after("the change is decided, and goes on", failed);
         }
     }
 }

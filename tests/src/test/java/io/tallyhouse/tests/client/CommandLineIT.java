@@ -229,6 +229,22 @@ class CommandLineIT {
         assertThat(run("read web.orders --where price>=10").lines()).containsExactly(high);
     }
 
+    @Test
+    void appendKeepsAValueExactlyOrRefusesIt() throws IOException {
+        run("table create web.t --column d:double --column f:float --column at:timestamp --column t:time --column s:string")
+                .lines();
+        String edges = "{\"d\":\"NaN\",\"f\":0.1,\"at\":\"+12000-01-05T12:00\",\"t\":\"12:00\",\"s\":\" \"}";
+
+        run("append web.t", file("{\"d\": 9007199254740993}")).failsWith(1, "rounded");
+        run("append web.t", file("{\"f\": 1234567.89}")).failsWith(1, "rounded");
+        run("append web.t", file("{\"at\": \"2027-01-05T12:00:00.123456789\"}")).failsWith(1, "microsecond");
+        run("append web.t", file("{\"t\": \"12:00:00.123456789\"}")).failsWith(1, "microsecond");
+        run("append web.t", file("{\"s\": \"\\ud83d\"}")).failsWith(1, "surrogate");
+        run("append web.t", file(edges)).lines();
+
+        assertThat(run("read web.t").lines()).containsExactly(edges);
+    }
+
     private Run admin(String words) {
         return Run.of(words + " --dir", CLUSTER.directory());
     }

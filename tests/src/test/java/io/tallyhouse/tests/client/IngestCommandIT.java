@@ -1,6 +1,7 @@
 package io.tallyhouse.tests.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,12 +22,19 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -179,6 +187,57 @@ class IngestCommandIT {
                 "bench ingest --rate 200 --events-per-post 10 --tables 4 --seconds 2 --warm-up-seconds 1 --dir",
                 CLUSTER.directory());
         assertThat(run.lines()).anyMatch(line -> line.contains("each table holds what was acknowledged"));
+    }
+
+    @Test
+    void parquetFillsAColumnOfAnotherTypeExactlyOrIsRefused() throws Exception {
+        tenant.createTable(
+                NAME,
+                new Schema(
+                        optional(1, "j", Types.StringType.get(), "JSON"),
+                        optional(2, "b", Types.BinaryType.get()),
+                        optional(3, "l", Types.ListType.ofOptional(5, Types.StringType.get())),
+                        optional(4, "n", Types.LongType.get())));
+
+        ingest(duck("SELECT '1234' AS b"), "--skip=0").failsWith(1, "holds string in the file");
+        ingest(duck("SELECT ['red'::BLOB] AS l"), "--skip=0").failsWith(1, "holds binary in the file");
+        ingest(duck("SELECT '{\"plan\":\"pro\"}'::JSON AS j, pow(2, 62) AS n"), "--skip=0")
+                .lines();
+
+        assertThat(rows()).containsExactly("Record({\"plan\":\"pro\"}, null, null, 4611686018427387904)");
+    }
+
+    @Test
+    void partitionByIsAnOptionLikeTheOthers() throws Exception {
+        ingest(duck("SELECT 1 AS id"), "--create -o partition-by=none").lines();
+
+        assertThat(rows()).containsExactly("Record(1)");
+    }
+
+    @Test
+    void theClientRefusesRecordsThatItWouldChange() {
+        Types.StructType swapped =
+                Types.StructType.of(optional(3, "b", Types.StringType.get()), optional(2, "a", Types.StringType.get()));
+        Table table = tenant.createTable(
+                NAME,
+                new Schema(optional(1, "s", Types.StructType.of(swapped.fields().reversed()))));
+        GenericRecord own = GenericRecord.create(table.schema().findType("s").asStructType());
+        GenericRecord row = GenericRecord.create(table.schema());
+
+        assertThatThrownBy(() -> table.append(
+                        List.of(row.copy("s", GenericRecord.create(swapped).copy("a", "x")))))
+                .hasMessageContaining("[b, a]");
+        assertThatThrownBy(() -> table.append(List.of(row.copy("s", own.copy("a", "\ud83d")))))
+                .hasMessageContaining("surrogate");
+    }
+
+    private Path duck(String query) throws SQLException {
+        Path file = files.resolve("duck.parquet");
+        try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duck.createStatement()) {
+            statement.execute("COPY (%s) TO '%s'".formatted(query, file));
+        }
+        return file;
     }
 
     private Path parquet(String name, long nanos) throws IOException {

@@ -135,6 +135,14 @@ class SqlCommandIT {
         assertThat(files.resolve("out")).content().contains("is cancelled");
     }
 
+    @Test
+    void aDoubleOfOrdinarySizeHasNoExponent() {
+        assertThat(run("sql", "--format=csv", "SELECT 1234567890123::DOUBLE, -0.00025::DOUBLE, 1e7::FLOAT, 1e300")
+                        .lines()
+                        .getLast())
+                .isEqualTo("1234567890123.0,-0.00025,10000000.0,1.0E300");
+    }
+
     private Run run(String... words) {
         return Run.of(arguments(words));
     }
