@@ -27,4 +27,6 @@ Seven tests of Iceberg's compatibility kit expect the old behaviour, and the man
 ## A replacement that keeps its columns
 An independent tester (a model), checking a record of clients' requests, raced two replacements and got one's columns with the other's rows. Iceberg's builder sends no
 `set-current-schema` if the columns are those that it loaded, and a replacement asserts no schema. The rule above refuses it only if the winner made a snapshot. So a replacement
-that sets no schema now also gets 409 unless its snapshot names the current one. `StockClientIT#aReplacementThatKeepsTheColumnsIsRefusedOnceAnotherHasChangedThem` shows it.
+that sets no schema now also gets 409 unless its snapshot names the current one.
+`StockClientIT#aReplacementThatSetsNoSchemaIsRefusedOnceAnotherHasChangedTheColumns` shows it. The first version of that test used the stock client, and was wrong: its
+replacement landed, with or without the fix. That client adds `set-current-schema` itself, so it restores its own columns.

@@ -202,14 +202,17 @@ class StockClientIT {
     }
 
     @Test
-    void aReplacementThatKeepsTheColumnsIsRefusedOnceAnotherHasChangedThem() {
-        catalog.createTable(name("events"), Events.SCHEMA);
-        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
-        replace.newAppend().appendFile(write(replace.table(), 2)).commit();
+    void aReplacementThatSetsNoSchemaIsRefusedOnceAnotherHasChangedTheColumns() throws Exception {
+        Table table = catalog.createTable(name("events"), Events.SCHEMA);
+        Snapshot stale = table.newAppend().appendFile(write(table, 2)).apply();
+        String body = """
+                {"requirements": [], "updates": [{"action": "add-snapshot", "snapshot": %s},
+                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
+                """.formatted(SnapshotParser.toJson(stale), stale.snapshotId());
         Schema other = new Schema(NestedField.optional(1, "region", Types.StringType.get()));
         catalog.buildTable(name("events"), other).replaceTransaction().commitTransaction();
 
-        assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(post("namespaces/app/tables/events", body).body()).contains("409", "current schema changed");
         assertThat(catalog.loadTable(name("events")).currentSnapshot()).isNull();
     }
 
