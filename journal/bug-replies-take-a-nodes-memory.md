@@ -16,8 +16,12 @@ resend with the key gets the answer. Leaving the excess out of the others' sums 
 
 A read's reply is charged as it is written, for every route that streams JSON. An unpaged listing fetches each page as the reply reaches it, so it holds nothing else. That bounds it in bytes, and the limit on its names is gone.
 
+With that alone the node lived, but none of the 200 listings was answered in two minutes: each needed nearly the whole share, and the others kept taking a part of it. So a reply that finds no room
+waits for a time in proportion to what it holds, up to 20 s. The smaller ones give up first.
+
 ## The cost
 A reply counts twice while it is written, so one of over a quarter of `http.buffer-bytes` gets 413. A tenant that leaves many replies unread can get 500 for a commit that landed. Speed was not measured.
 
 ## The tests
-In `ConnectionTest`: `unreadRepliesToChangesTakeNoMoreThanTheirTenantsShare`, `aChangeIsRefusedBeforeItIsMadeIfItsTenantIsNearlyFull` and `aReplyIsGivenUpAsSoonAsItOutgrowsItsTenantsShare`.
+In `ConnectionTest`: `unreadRepliesToChangesTakeNoMoreThanTheirTenantsShare`, `aChangeIsRefusedBeforeItIsMadeIfItsTenantIsNearlyFull`,
+`aLargeReplyWaitsForTheRoomThatOthersHold` and `aReplyIsGivenUpAsSoonAsItOutgrowsItsTenantsShare`.

@@ -208,6 +208,21 @@ class ConnectionTest {
     }
 
     @Test
+    void aLargeReplyWaitsForTheRoomThatOthersHold() throws IOException {
+        try (Socket _ = open(post("/wait", acme, "x".repeat(20_000)))) {
+            awaitBufferedBytes(bytes -> bytes > 90_000);
+            try (Socket reader =
+                    open(head("/endless", acme, "Content-Length: 0").replace("POST", "GET"))) {
+                awaitBufferedBytes(bytes -> bytes > 470_000);
+                gate.complete(null);
+
+                // It gets as far as it would alone.
+                assertThat(status(reader)).isEqualTo(413);
+            }
+        }
+    }
+
+    @Test
     void aLongChangeOfDefinitionKeepsNoVirtualThreadBusy() throws IOException {
         assertThat(exchange(post("/thread", acme, "x".repeat(90_000)) + LAST)).contains("long-request");
     }

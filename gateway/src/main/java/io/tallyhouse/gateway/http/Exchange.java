@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,6 +15,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.SharedBudget;
 import io.tallyhouse.model.access.Permit;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +31,8 @@ final class Exchange {
     private static final int OVERHEAD_BYTES = 16 << 10;
 
     private static final int HELD_PER_SLACK = 4;
+    private static final int MOST_DRAFT_WAITS = 1000;
+    private static final Duration DRAFT_WAIT = Duration.ofMillis(20);
 
     private final long startNanos = System.nanoTime();
     private final HttpRequest head;
@@ -140,8 +144,23 @@ final class Exchange {
             if (chargedBytes + bytes > budget.share()) {
                 throw Failure.TOO_LARGE.because("the reply is too large to make at once: ask for less with pageSize");
             }
-            charge(bytes);
+            chargePatiently(bytes);
             draftBytes += bytes;
+        }
+    }
+
+    /** The larger a draft, the longer it waits for room. Otherwise a crowd of them would all fail one another. */
+    private void chargePatiently(long bytes) {
+        for (long waitsLeft = MOST_DRAFT_WAITS * draftBytes / budget.share(); ; waitsLeft--) {
+            try {
+                charge(bytes);
+                return;
+            } catch (RequestException full) {
+                if (waitsLeft == 0) {
+                    throw full;
+                }
+                Uninterruptibles.sleepUninterruptibly(DRAFT_WAIT);
+            }
         }
     }
 
