@@ -13,4 +13,5 @@ would still have let two limited tenants take it all.
 **Cost.** One statement downloads eight ranges at once where it had up to sixteen, and four together can hold 128 MiB where
 they held 64. It was not measured.
 
-**Test.** `SqlGuardsIT#aTenantThatWaitsOutItsLimitHoldsUpNoOthersDownloads`.
+**Test.** `SqlGuardsIT#aTenantWhoseDownloadsWaitHoldsUpNoOthers`. A first version set a real limit and allowed a minute, and passed
+without the fix too, so this one holds the downloads up for good.

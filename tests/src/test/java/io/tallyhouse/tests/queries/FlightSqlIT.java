@@ -80,6 +80,10 @@ class FlightSqlIT {
                 assertThat(rows(prepared.executeQuery(), "price", "day", "e", "s"))
                         .containsExactly("1.50 2027-01-05 b {\"x\":[1,2]}");
             }
+            try (ResultSet zoned = statement.executeQuery("SELECT TIMESTAMPTZ '2027-01-05 01:02:03+01'")) {
+                assertThat(zoned.next()).isTrue();
+                assertThat(zoned.getTimestamp(1).toInstant()).hasToString("2027-01-05T00:02:03Z");
+            }
             assertThatThrownBy(() -> statement.executeQuery("SELECT nothing FROM t"))
                     .hasStackTraceContaining("nothing");
         }

@@ -8,18 +8,24 @@ import static io.tallyhouse.model.Failure.UNAVAILABLE;
 import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** The guards as a tenant meets them. The two layers beneath them are tested one by one in the query module. */
@@ -130,28 +136,35 @@ class SqlGuardsIT extends SqlTest {
     }
 
     @Test
-    void aTenantThatWaitsOutItsLimitHoldsUpNoOthersDownloads() throws InterruptedException {
+    void aTenantWhoseDownloadsWaitHoldsUpNoOthers() throws IOException, InterruptedException {
         Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
         engine.run(other, "CREATE TABLE t AS SELECT 1 AS n");
-        for (String table : List.of("a", "b", "c")) {
-            run("CREATE TABLE %s PARTITIONED BY (part) AS SELECT range %% 16 AS part, uuid() AS id FROM range(400000)"
-                    .formatted(table));
+        for (String table : List.of("a", "b")) {
+            run("CREATE TABLE %s PARTITIONED BY (range) AS FROM range(8)".formatted(table));
         }
-        CLUSTER.admin().changeLimits(tenant.name(), Map.of("bytes", 1000L));
-        try (TestEngine shared = new TestEngine(scratch, Map.of())) {
-            Thread limited = Thread.startVirtualThread(() -> catchThrowable(
-                    () -> shared.run(tenant, "SELECT max(id) FROM (FROM a UNION ALL FROM b UNION ALL FROM c)")));
+        // A download asks the time to sign its request, so this holds it up as a limit on its tenant's bytes would.
+        AtomicInteger waiting = new AtomicInteger();
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        InstantSource stuck = () -> {
+            waiting.incrementAndGet();
+            ended.join();
+            return Instant.now();
+        };
+        List<URI> urls = List.of(CLUSTER.local().nodes().getFirst().url());
+        try (Tallyhouse house = Tallyhouse.connect(urls, Timeouts.DEFAULT, Trust.of(Optional.empty()), stuck);
+                TestEngine shared = new TestEngine(scratch, Map.of())) {
+            Tenant limited = house.signIn(tenant.token());
+            Thread scan = Thread.startVirtualThread(() -> shared.run(limited, "FROM a UNION ALL FROM b"));
             try {
-                await().atMost(PATIENCE).until(() -> !shared.files("cache").isEmpty());
+                await().atMost(PATIENCE).until(() -> waiting.get() >= 8);
 
                 assertThat(CompletableFuture.supplyAsync(
                                 () -> shared.rows(other, "FROM t"), Thread::startVirtualThread))
-                        .succeedsWithin(Duration.ofMinutes(1))
+                        .succeedsWithin(PATIENCE)
                         .isEqualTo(List.of("1"));
-                assertThat(limited.isAlive()).isTrue();
             } finally {
-                limited.interrupt();
-                limited.join();
+                ended.complete(null);
+                scan.join();
             }
         }
     }

@@ -22,6 +22,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Checkpoint;
 import io.tallyhouse.query.engine.statement.Sources;
 import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -290,6 +291,24 @@ class SqlRerunsIT extends SqlTest {
         }
 
         assertThat(table("t").schema().columns()).hasSize(401);
+    }
+
+    @Test
+    void aStatementLeavesNoPinHoweverSlowlyItIsAnswered() throws IOException, InterruptedException {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        TestNode node = CLUSTER.nodes().getFirst();
+        CompletableFuture<?> slow;
+        node.pause();
+        try {
+            slow = CompletableFuture.runAsync(() -> run("FROM t"), Thread::startVirtualThread);
+            Thread.sleep(Timeouts.DEFAULT.failover().multipliedBy(4));
+        } finally {
+            node.resume();
+        }
+        slow.join();
+
+        assertThat(CLUSTER.admin().pins(tenant.name()))
+                .noneMatch(pin -> pin.kind().equals("pin"));
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
@@ -70,11 +71,14 @@ public final class PinnedTable {
 
     /** @param terms fields of the request, which choose the snapshot or reserve it */
     public static PinnedTable take(Tenant tenant, TableIdentifier name, Map<String, ?> terms) {
-        return ask(tenant, name, tenant.route(name).to("pins"), terms);
+        // A slow request must get no twin, whose pin nobody would release. It goes to this node, which is not paused.
+        return new PinnedTable(
+                tenant, name, ask(tenant.rest().fork(), tenant.route(name).to("pins"), terms, Resend.NEVER));
     }
 
     public static PinnedTable resume(Tenant tenant, TableIdentifier name, String pinId) {
-        return ask(tenant, name, route(tenant, pinId).to("renew"), Map.of());
+        return new PinnedTable(
+                tenant, name, ask(tenant.rest(), route(tenant, pinId).to("renew"), Map.of(), Resend.FREELY));
     }
 
     /** Never fails: a pin that cannot be released ends with its lease. */
@@ -189,10 +193,10 @@ public final class PinnedTable {
         return Iterables.size(parts.breadthFirst(filter)) / 2 + 1;
     }
 
-    private static PinnedTable ask(Tenant tenant, TableIdentifier name, Route route, Map<String, ?> terms) {
+    private static JsonNode ask(Rest rest, Route route, Map<String, ?> terms, Resend resend) {
         Map<String, Object> body = new HashMap<>(terms);
         body.put("with-layout", true);
-        return new PinnedTable(tenant, name, tenant.rest().send("POST", route, body, Resend.FREELY));
+        return rest.send("POST", route, body, resend);
     }
 
     private static Route route(Tenant tenant, String pinId) {
