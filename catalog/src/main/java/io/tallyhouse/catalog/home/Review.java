@@ -2,15 +2,16 @@ package io.tallyhouse.catalog.home;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.catalog.table.TableLifecycle;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,30 +56,34 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
         Map<Integer, Registration> registered = registrations();
         Map<Integer, Tenant> live = new HashMap<>();
         Set<Integer> deleted = new HashSet<>();
+        List<Registration> atHome = new ArrayList<>();
         for (int shard : clusterShards.get()) {
             for (HomeReply home = accountAfter(shard, 0);
                     home.hasAccount();
                     home = accountAfter(shard, home.getTenant())) {
                 Registration registration = registered.remove(home.getTenant());
                 if (!home.getAccount().getDeleted()) {
-                    live.put(home.getTenant(), reinstate(shard, home.getTenant(), home.getAccount()));
+                    Tenant tenant =
+                            new Tenant(home.getTenant(), home.getAccount().getName(), shard);
+                    live.put(tenant.id(), tenant);
+                    // Under a second name, deleting either would delete both.
+                    String name = registration == null ? tenant.name() : registration.getName();
+                    atHome.add(registration(tenant, name, home.getAccount().getGeneration()));
                 } else {
                     deleted.add(home.getTenant());
-                    if (registration != null) {
+                    if (registration != null && registration.getState() != Registration.State.DELETING) {
                         tenants.delete(registration.getName());
                     }
                 }
             }
         }
+        // After the deletions, which may free their names.
+        atHome.forEach(this::reinstate);
         for (Registration homeless : registered.values()) {
             if (homeless.getState() == Registration.State.ACTIVE) {
                 Tenant tenant = tenants.enrol(homeless).tenant();
-                live.put(
-                        tenant.id(),
-                        reinstate(
-                                tenant.homeShard(),
-                                tenant.id(),
-                                Account.newBuilder().setName(tenant.name()).build()));
+                live.put(tenant.id(), tenant);
+                reinstate(registration(tenant, tenant.name(), 0));
             }
         }
         live.values().forEach(tenant -> unlessDeleted(() -> names.releaseStrays(tenant, List.of())));
@@ -105,16 +110,22 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
         }
     }
 
-    private Tenant reinstate(int homeShard, int tenant, Account account) {
-        Registration.Builder atHome = Registration.newBuilder()
-                .setName(account.getName())
-                .setTenant(tenant)
-                .setHomeShard(homeShard)
+    private static Registration registration(Tenant tenant, String name, long generation) {
+        return Registration.newBuilder()
+                .setName(name)
+                .setTenant(tenant.id())
+                .setHomeShard(tenant.homeShard())
                 .setState(Registration.State.ACTIVE)
-                .setGeneration(account.getGeneration())
-                .setSuspension(tenants.keyring(homeShard, tenant).getSuspension());
-        shards().propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setReinstate(atHome));
-        return new Tenant(tenant, account.getName(), homeShard);
+                .setGeneration(generation)
+                .build();
+    }
+
+    private void reinstate(Registration atHome) {
+        Suspension suspension =
+                tenants.keyring(atHome.getHomeShard(), atHome.getTenant()).getSuspension();
+        shards().propose(
+                        HomeShards.REGISTRY,
+                        HomeCommand.newBuilder().setReinstate(atHome.toBuilder().setSuspension(suspension)));
     }
 
     private Map<Integer, Registration> registrations() {

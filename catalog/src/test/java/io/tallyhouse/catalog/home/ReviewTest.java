@@ -14,6 +14,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableName;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,29 @@ final class ReviewTest {
         rebuildAndReview(rebuilds);
 
         assertFails(Failure.NOT_FOUND, () -> tenants.status(doomed.name()));
+    }
+
+    @Test
+    void aTenantThatTookADeletedOnesNameIsRegisteredOnceHoweverOftenItIsReviewed() {
+        List<Tenant> former = IntStream.range(0, 60)
+                .mapToObj(each -> cluster.newTenant("again" + each))
+                .toList();
+        List<Runnable> rebuilds = save(1);
+        List<Tenant> surviving = new ArrayList<>();
+        for (Tenant tenant : former) {
+            tenants.delete(tenant.name());
+            Tenant next = tenants.create(tenant.name(), "another secret").tenant();
+            if (next.homeShard() != HomeShards.REGISTRY) {
+                surviving.add(next);
+            }
+        }
+        rebuildAndReview(rebuilds);
+        rebuildAndReview(save(1));
+
+        assertThat(tenants.listWithIds("", 200).items())
+                .extracting(Tenant::id)
+                .doesNotHaveDuplicates()
+                .containsAll(surviving.stream().map(Tenant::id).toList());
     }
 
     @Test
