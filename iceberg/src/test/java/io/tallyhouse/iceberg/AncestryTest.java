@@ -15,14 +15,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.iceberg.AddedRowsScanTask;
 import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.DeletedDataFileScanTask;
+import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.IncrementalChangelogScan;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.Transactions;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -100,6 +105,36 @@ class AncestryTest {
 
         assertThat(lastEpoch("kept")).contains("4");
         assertThat(lastEpoch("undone")).isEmpty();
+    }
+
+    @Test
+    void aStreamingWriterFindsItsLastCommitBelowAReplacementWhereAChangelogStillBegins() throws IOException {
+        writeEpoch("job", 7);
+        lake.memory.advance(Duration.ofSeconds(1));
+        DataFile file = lake.dataFile(table, 1);
+        TableOperations operations = EngineOperations.of(lake.engine(table));
+        TableMetadata base = operations.current();
+        Transaction replacement = Transactions.replaceTableTransaction(
+                "t",
+                operations,
+                base.buildReplacement(base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of()));
+        replacement.newAppend().appendFile(file).commit();
+        replacement.commitTransaction();
+
+        assertThat(lastEpoch("job")).contains("7");
+        Table engine = lake.engine(table);
+        assertThat(changes(engine.newIncrementalChangelogScan()))
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        AddedRowsScanTask.class,
+                        task -> assertThat(task.file().location()).isEqualTo(file.location()));
+        assertThat(SnapshotUtil.oldestAncestor(engine).parentId()).isNull();
+        engine.newRewrite().deleteFile(file).addFile(lake.dataFile(table, 1)).commit();
+        engine.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(CleanupLevel.NONE)
+                .commit();
+        assertThat(lastEpoch("job")).contains("7");
     }
 
     @Test

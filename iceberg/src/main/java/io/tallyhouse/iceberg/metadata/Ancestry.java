@@ -35,8 +35,6 @@ final class Ancestry {
             if (parent != null) {
                 newestFirst.add(shown.withParent(parent));
                 nextAncestor = isAncestor ? lineage.parentId() : nextAncestor;
-            } else if (snapshot.shownParentId() == null) {
-                newestFirst.add(shown);
             } else {
                 newestFirst.addAll(
                         StandIns.below(listing.table(), shown, isAncestor ? listing.writerMarkers() : List.of())

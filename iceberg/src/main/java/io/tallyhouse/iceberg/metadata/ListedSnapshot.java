@@ -56,11 +56,11 @@ public record ListedSnapshot(
                 fieldsOf(object));
     }
 
-    ListedSnapshot withIds(long newShownId, long newParentId) {
+    ListedSnapshot withIds(long newShownId, @Nullable Long newParentId) {
         return new ListedSnapshot(id, newShownId, newParentId, timestampMs, schemaId, lineage, fields);
     }
 
-    ListedSnapshot withParent(long newParentId) {
+    ListedSnapshot withParent(@Nullable Long newParentId) {
         return withIds(shownId, newParentId);
     }
 

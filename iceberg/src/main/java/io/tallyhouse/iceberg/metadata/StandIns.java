@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Shows the last commits of streaming writers after they have expired. A recovering writer walks parents until it
+ * Shows the last commits of streaming writers after they have expired, or the table has been replaced. A recovering writer walks parents until it
  * finds its marker, so each is hung below the oldest listed ancestor, as a snapshot that changes and holds nothing.
  *
  * <p>History has a gap there, and no client may walk across it unaware. So a stand-in has an id that no scan or commit
@@ -21,7 +21,8 @@ final class StandIns {
     /** The stand-ins for the markers from before a snapshot whose parent is not listed, and then that snapshot. */
     static List<ListedSnapshot> below(TableId table, ListedSnapshot oldest, List<Snapshot> markers) {
         List<ListedSnapshot> shown = new ArrayList<>();
-        long parentId = id(table, 0, oldest.id());
+        // Nothing is missing before a replacement, so a walk may end there.
+        Long parentId = oldest.shownParentId() == null ? null : id(table, 0, oldest.id());
         for (Snapshot marker : markers) {
             if (marker.getId() < oldest.id()) {
                 Snapshot empty = Snapshot.newBuilder()
