@@ -183,10 +183,18 @@ final class Rendition {
         }
         ColumnMetrics trusted = TrustedMetrics.of(entry, column, type);
         // Java's readers compare UUIDs as signed, and so misread even right bounds.
-        if (type.typeId() == TypeID.UUID || wasFloat(column.getFieldId())) {
+        if (type.typeId() == TypeID.UUID || wasFloat(column.getFieldId()) || mayHideNulls(entry, trusted)) {
             return trusted.toBuilder().clearLower().clearUpper().build();
         }
         return Bounds.widened(type, trusted);
+    }
+
+    /** Engines take a missing count for none, and their deletes drop a whole file whose bounds match. */
+    private boolean mayHideNulls(FileEntry entry, ColumnMetrics column) {
+        NestedField topLevel = then.asStruct().field(column.getFieldId());
+        return entry.getKind() == FileKind.DATA
+                && !column.hasNullCount()
+                && (topLevel == null || topLevel.isOptional());
     }
 
     private boolean wasFloat(int fieldId) {
