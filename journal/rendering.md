@@ -114,5 +114,5 @@ against an aim of 100. The first rendering took 50 s there.
 
 ## Left open
 
-A first rendering that fails midway starts again from nothing, and two nodes asked at once both do it. A list names all of
+A first rendering [outlasts passing faults](bug-large-rendering-started-again.md) but not its node, and two nodes asked at once both do it. A list names all of
 a table's manifests, about 1,200 to 2,400 for ten million files, and so does the log entry that records it.

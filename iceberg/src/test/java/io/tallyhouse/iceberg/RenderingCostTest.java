@@ -79,7 +79,7 @@ class RenderingCostTest {
         engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
         assertThat(calls)
                 .as("a load, the engine's list and manifest, the commit, a load, and the new list's files")
-                .containsExactly("load", "stat", "readAll", "stat", "readAll", "commit", "load", "changes");
+                .containsExactly("load", "find", "readAll", "find", "readAll", "commit", "load", "changes");
         assertThat(EngineOperations.json(node.loader().load(table)))
                 .isEqualTo(EngineOperations.json(lake.newNode().loader().load(table)));
     }

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.data.deletes.DeleteIndex;
 import io.tallyhouse.data.deletes.KeyBounds;
 import io.tallyhouse.data.pruning.TrustedMetrics;
+import io.tallyhouse.iceberg.LargeWork;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
@@ -53,6 +54,9 @@ public final class ScanPlanner {
     private static final int MAX_FILTER_CHARS = 64 << 10;
     private static final int MAX_PAGE_BYTES = 4 << 20;
 
+    private static final int MAX_PAGE_REFERENCES = 250_000;
+    private static final int LARGE_PLANS = 2;
+
     /** An estimate of the heap that a parsed file takes, beside its own bytes, and as much again for each column. */
     private static final int OBJECT_BYTES = 300;
 
@@ -61,8 +65,11 @@ public final class ScanPlanner {
 
     private record Delete(FileEntry entry, DeleteFile file) {}
 
-    /** @param dataToken where the scan's first page with data files starts */
-    private record Deletes(DeleteIndex<Delete> index, ByteString dataToken, int weightBytes) {
+    /**
+     * @param dataToken where the scan's first page with data files starts
+     * @param shared how many of them name no one data file, and so may be listed for every task
+     */
+    private record Deletes(DeleteIndex<Delete> index, ByteString dataToken, int shared, int weightBytes) {
         List<DeleteFile> of(FileEntry data, Schema schema) {
             KeyBounds bounds = new KeyBounds(schema, data);
             return index.applyingTo(data).stream()
@@ -77,6 +84,7 @@ public final class ScanPlanner {
     private final Layouts layouts;
     private final long maxDeleteBytes;
     private final Cache<Key, Deletes> deletes;
+    private final LargeWork largePlans = new LargeWork(LARGE_PLANS);
 
     public ScanPlanner(Catalog catalog, Listings listings, Layouts layouts, long cacheBytes) {
         this.catalog = catalog;
@@ -181,6 +189,12 @@ public final class ScanPlanner {
     }
 
     private PlanPage page(TableId table, TableLayout ofManifests, PlanTask task) {
+        try (LargeWork.Place place = largePlans.placeFor(table.tenant())) {
+            return page(table, ofManifests, task, place);
+        }
+    }
+
+    private PlanPage page(TableId table, TableLayout ofManifests, PlanTask task, LargeWork.Place place) {
         TableLayout layout = asClientsHaveIt(ofManifests);
         FileScan.Builder scan = FileScan.newBuilder()
                 .setSnapshotId(task.getSnapshotId())
@@ -195,12 +209,14 @@ public final class ScanPlanner {
                 task.getFilterSchemaId());
         Deletes found = deletes.getIfPresent(key);
         if (found == null) {
-            found = findDeletes(table, layout, scan.clone());
+            found = findDeletes(key, layout, scan.clone(), place);
             deletes.put(key, found);
         }
         scan.setPageToken(task.getPageToken().isEmpty() ? found.dataToken() : task.getPageToken())
-                .setLimit(Math.min(
-                        PAGE_FILES, MAX_PAGE_BYTES / task.getResidualJson().length()));
+                .setLimit(Ints.min(
+                        PAGE_FILES,
+                        MAX_PAGE_BYTES / task.getResidualJson().length(),
+                        Math.ceilDiv(MAX_PAGE_REFERENCES, found.shared() + 1)));
         FilePage page = catalog.tables().files(TableRef.byId(table), scan.build());
         Set<Integer> wanted = Set.copyOf(task.getStatisticsFieldIdsList());
         List<PlanPage.Task> tasks = new ArrayList<>();
@@ -220,7 +236,10 @@ public final class ScanPlanner {
         return new PlanPage(tasks, layout.specs(), task.getResidualJson(), rest);
     }
 
-    private Deletes findDeletes(TableId table, TableLayout layout, FileScan.Builder scan) {
+    /** More than a page of them needs a place, since each such index may grow as large as the whole cache. */
+    private Deletes findDeletes(Key key, TableLayout layout, FileScan.Builder scan, LargeWork.Place place) {
+        TableId table = key.table();
+        int shared = 0;
         DeleteIndex<Delete> index = new DeleteIndex<>(Delete::entry);
         long bytes = (long) OBJECT_BYTES + scan.getFilterJson().length();
         while (true) {
@@ -228,6 +247,7 @@ public final class ScanPlanner {
             for (FileEntry entry : page.getFilesList()) {
                 if (entry.getKind() != FileKind.DATA) {
                     index.add(new Delete(entry, FileEntries.toDeleteFile(table, layout, entry)));
+                    shared += entry.getReferencedPath().isEmpty() ? 1 : 0;
                     bytes += (long) OBJECT_BYTES * (1 + entry.getColumnsCount()) + entry.getSerializedSize();
                 }
             }
@@ -236,7 +256,12 @@ public final class ScanPlanner {
             }
             if (page.getNextPageToken().isEmpty()
                     || page.getFilesList().stream().anyMatch(entry -> entry.getKind() == FileKind.DATA)) {
-                return new Deletes(index, scan.getPageToken(), Ints.saturatedCast(bytes));
+                return new Deletes(index, scan.getPageToken(), shared, Ints.saturatedCast(bytes));
+            }
+            place.take();
+            Deletes foundMeanwhile = deletes.getIfPresent(key);
+            if (foundMeanwhile != null) {
+                return foundMeanwhile;
             }
             scan.setPageToken(page.getNextPageToken());
         }

@@ -1,11 +1,16 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.iceberg.LargeWork;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Patiently;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.Tables;
-import java.util.concurrent.Semaphore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -16,14 +21,25 @@ final class Changes implements AutoCloseable {
 
     private final Tables tables;
     private final TableId table;
-    private final Semaphore largeRenderings;
-    private long files;
-    private boolean large;
+    private final LargeWork.Place place;
+    private final AtomicLong files = new AtomicLong();
 
-    Changes(Tables tables, TableId table, Semaphore largeRenderings) {
+    Changes(Tables tables, TableId table, LargeWork largeRenderings) {
         this.tables = tables;
         this.table = table;
-        this.largeRenderings = largeRenderings;
+        this.place = largeRenderings.placeFor(table.tenant());
+    }
+
+    /** A large rendering repeats a step that meets a passing fault, since starting again might never end. */
+    <T> T step(Patiently.Transfer<T> step) {
+        try {
+            return files.get() > FEW_FILES ? Patiently.run(step) : step.run();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw Failure.UNAVAILABLE.because("the rendering was interrupted", interrupted);
+        }
     }
 
     void forEach(ChangeScan.Direction direction, long afterSnapshot, long throughSnapshot, Consumer<FileEntry> action) {
@@ -42,12 +58,11 @@ final class Changes implements AutoCloseable {
                 .setThroughSnapshot(throughSnapshot)
                 .setLimit(PAGE_FILES);
         do {
-            if (files > FEW_FILES && !large) {
-                largeRenderings.acquireUninterruptibly();
-                large = true;
+            if (files.get() > FEW_FILES) {
+                place.take();
             }
-            FilePage page = tables.changes(table, scan.build());
-            files += page.getFilesCount();
+            FilePage page = step(() -> tables.changes(table, scan.build()));
+            files.addAndGet(page.getFilesCount());
             if (!page.getFilesList().stream().allMatch(visitor)) {
                 return false;
             }
@@ -58,8 +73,6 @@ final class Changes implements AutoCloseable {
 
     @Override
     public void close() {
-        if (large) {
-            largeRenderings.release();
-        }
+        place.close();
     }
 }

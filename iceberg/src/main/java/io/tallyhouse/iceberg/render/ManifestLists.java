@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.render;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.iceberg.LargeWork;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
@@ -29,9 +30,9 @@ import io.tallyhouse.model.store.StoredObject;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
 
@@ -58,7 +59,7 @@ public final class ManifestLists {
 
     private final Cache<TableId, Lock> turns =
             Caffeine.newBuilder().weakValues().build();
-    private final Semaphore largeRenderings = new Semaphore(LARGE_RENDERINGS, true);
+    private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
 
     public ManifestLists(
             Catalog catalog, Renderings renderings, Layouts layouts, Histories histories, long cacheBytes) {
@@ -232,22 +233,28 @@ public final class ManifestLists {
 
     /** Of two nodes that render at once, the first to be noted wins. */
     private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
-        DraftList draft = tails.find(series, snapshot, base)
-                .map(tail -> new DraftList(
-                        tails.render(series, ListedSnapshot.of(series.table(), snapshot, series.edition()), base, tail),
-                        Tails.note(series, snapshot.getId(), base, tail.size())))
-                .orElseGet(() -> store(series, snapshot, base));
-        Rendering winner = catalog.commits().recordRendering(series.table(), draft.note());
-        return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
+        try (Changes changes = new Changes(catalog.tables(), series.table(), largeRenderings)) {
+            DraftList draft = tails.find(series, snapshot, base)
+                    .map(tail -> new DraftList(
+                            tails.render(
+                                    series, ListedSnapshot.of(series.table(), snapshot, series.edition()), base, tail),
+                            Tails.note(series, snapshot.getId(), base, tail.size())))
+                    .orElseGet(() -> store(series, snapshot, base, changes));
+            Rendering winner = changes.step(() -> catalog.commits().recordRendering(series.table(), draft.note()));
+            return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
+        }
     }
 
-    private DraftList store(Series series, Snapshot snapshot, Optional<ManifestList> base) {
+    private DraftList store(Series series, Snapshot snapshot, Optional<ManifestList> base, Changes changes) {
+        Function<Rendition, DraftList> render =
+                rendition -> new SnapshotRenderer(renderings, series.table(), rendition, snapshot, changes)
+                        .render(base, series.noteName());
         DraftList draft;
-        Rendition rendition = rendition(series, snapshot);
+        Rendition exact = rendition(series, snapshot);
         try {
-            draft = store(series, rendition, snapshot, base);
+            draft = render.apply(exact);
         } catch (Rendition.TooNarrowException _) {
-            draft = store(series, rendition.wide(), snapshot, base);
+            draft = render.apply(exact.wide());
         }
         // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
         if (draft.list().liveFiles()
@@ -255,13 +262,6 @@ public final class ManifestLists {
             throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
         }
         return draft;
-    }
-
-    private DraftList store(Series series, Rendition rendition, Snapshot snapshot, Optional<ManifestList> base) {
-        try (Changes changes = new Changes(catalog.tables(), series.table(), largeRenderings)) {
-            return new SnapshotRenderer(renderings, series.table(), rendition, snapshot, changes)
-                    .render(base, series.noteName());
-        }
     }
 
     private Optional<RenderingDraft> noteAhead(Series series, Listing head, Commit commit) {

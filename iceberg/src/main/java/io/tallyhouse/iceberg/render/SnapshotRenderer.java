@@ -14,6 +14,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.Totals;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.TableFileIO;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +53,7 @@ final class SnapshotRenderer {
     private final Changes changes;
 
     private final List<ManifestFile> manifests = new ArrayList<>();
-    private final Uploads uploads = new Uploads();
+    private final Uploads uploads;
     private final List<String> reusedPaths = new ArrayList<>();
     private final Map<Shelf, OpenManifest<?>> open = new HashMap<>();
     private int removals;
@@ -64,6 +65,7 @@ final class SnapshotRenderer {
         this.rendition = rendition;
         this.snapshot = snapshot;
         this.changes = changes;
+        this.uploads = new Uploads(changes);
     }
 
     /** The files, all stored, and the note that makes them the snapshot's once the catalog has it. */
@@ -78,6 +80,13 @@ final class SnapshotRenderer {
         }
         // Newest first, as Iceberg's writers order them.
         List<ManifestFile> listed = AdditionsFirst.sorted(manifests.reversed(), snapshot.getId());
+        StoredObject list = changes.step(() -> writeList(listed));
+        return new DraftList(
+                new ManifestList(snapshot.getId(), FoundObject.stored(list), listed, null),
+                Renderings.draft(snapshot.getId(), noteName, list, uploads.await(), reusedPaths));
+    }
+
+    private StoredObject writeList(List<ManifestFile> listed) {
         StoreOutputFile list = renderings.newFile(table, rendition.listPrefix(snapshot.getId()), ".avro");
         CoreInternals.writeList(
                 list,
@@ -86,9 +95,7 @@ final class SnapshotRenderer {
                 snapshot.getId(),
                 listed,
                 Map.of());
-        return new DraftList(
-                new ManifestList(snapshot.getId(), FoundObject.stored(list.object()), listed, null),
-                Renderings.draft(snapshot.getId(), noteName, list.object(), uploads.await(), reusedPaths));
+        return list.object();
     }
 
     private void writeRemovals() {

@@ -3,8 +3,8 @@ package io.tallyhouse.iceberg.render;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.StoredObject;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +17,12 @@ final class Uploads {
     private static final int AT_ONCE = 4;
 
     private final List<CompletableFuture<StoredObject>> started = new ArrayList<>();
+
+    private final Changes changes;
+
+    Uploads(Changes changes) {
+        this.changes = changes;
+    }
 
     /** Closing its stream only starts to store it. */
     OutputFile inBackground(StoreOutputFile file) {
@@ -50,26 +56,25 @@ final class Uploads {
 
     private final class Stream extends PositionOutputStream {
         private final StoreOutputFile file;
-        private final PositionOutputStream out;
+        private final ByteArrayOutputStream out = new ByteArrayOutputStream();
         private boolean closed;
 
         Stream(StoreOutputFile file) {
             this.file = file;
-            this.out = file.create();
         }
 
         @Override
-        public long getPos() throws IOException {
-            return out.getPos();
+        public long getPos() {
+            return out.size();
         }
 
         @Override
-        public void write(int value) throws IOException {
+        public void write(int value) {
             out.write(value);
         }
 
         @Override
-        public void write(byte[] bytes, int offset, int length) throws IOException {
+        public void write(byte[] bytes, int offset, int length) {
             out.write(bytes, offset, length);
         }
 
@@ -86,12 +91,12 @@ final class Uploads {
         }
 
         private StoredObject store() {
-            try {
-                out.close();
+            return changes.step(() -> {
+                try (OutputStream upload = file.create()) {
+                    out.writeTo(upload);
+                }
                 return file.object();
-            } catch (IOException problem) {
-                throw new UncheckedIOException(problem);
-            }
+            });
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Patiently;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

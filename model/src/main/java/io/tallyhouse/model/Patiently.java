@@ -1,7 +1,5 @@
-package io.tallyhouse.query.engine.scan;
+package io.tallyhouse.model;
 
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.time.Duration;
 
