@@ -37,8 +37,8 @@ bug in the new code: a span's end is a long even for an int column, and was trun
 PyIceberg counts NaNs, and none of their files would ever be pruned from below. Our filter defines NaN as unordered, and SQL asks
 for `or is-nan` itself.
 
-**The mirror of a year before 1 is not looked for.** Every monthly partition might then hold an ancient row, and `t < x` would read the
-entries of the whole table. The changelog tells users to rewrite such rows.
+**The mirror of a year before 1 is looked for [only in tables that may be from 0.1.0](bug-rows-filed-in-the-other-era.md).** Every monthly partition
+may then hold an ancient row, and `t < x` reads the entries of the whole table.
 
 ## What to do with a value whose partition does not fit
 

@@ -31,8 +31,7 @@ public final class Derivation {
 
     public static final long HOUR_MICROS = 3_600_000_000L;
     public static final long DAY_MICROS = 24 * HOUR_MICROS;
-
-    private static final int EPOCH_YEAR = 1970;
+    public static final int EPOCH_YEAR = 1970;
 
     private final Kind kind;
     private final int width;

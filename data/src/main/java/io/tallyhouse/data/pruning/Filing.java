@@ -1,6 +1,7 @@
 package io.tallyhouse.data.pruning;
 
 import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
 import io.tallyhouse.data.partition.Derivation;
 import io.tallyhouse.data.partition.Derivation.Kind;
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,13 @@ final class Filing {
     private final List<Range<Long>> doubtful;
     private final List<Values> inNull;
 
-    Filing(Derivation derivation) {
+    /** Release 0.1.0 numbered years within their era here, so one file may hold the same months of 44 BC and AD 44. */
+    private final boolean mixesEras;
+
+    Filing(Derivation derivation, boolean mayBeOfFirstRelease) {
+        this.mixesEras = mayBeOfFirstRelease
+                && derivation.source().equals(Types.TimestampType.withZone())
+                && (derivation.kind() == Kind.YEAR || derivation.kind() == Kind.MONTH);
         this.derivation = derivation;
         this.doubtful = doubtful(derivation);
         // Release 0.1.0 filed infinite times with the nulls.
@@ -60,6 +68,17 @@ final class Filing {
         return doubtful;
     }
 
+    boolean mixesEras() {
+        return mixesEras;
+    }
+
+    /** The same period of the year that has the same number in the other era. The year 0 is 1 BC. */
+    long mirror(long period) {
+        int perYear = derivation.kind() == Kind.MONTH ? 12 : 1;
+        long year = Math.floorDiv(period, perYear) + Derivation.EPOCH_YEAR;
+        return (1 - year - Derivation.EPOCH_YEAR) * perYear + Math.floorMod(period, perYear);
+    }
+
     /** Whether the rows under a value of the field may match. */
     Predicate<@Nullable Object> mayMatch(Comparison test) {
         boolean inNullMay = inNull.stream().anyMatch(test::mayMatch);
@@ -69,7 +88,7 @@ final class Filing {
         } else if (isLookUp(test)) {
             may = buckets(test)::contains;
         } else {
-            may = partition -> test.mayMatch(held(partition));
+            may = partition -> test.mayMatch(held(partition)) || (mixesEras && test.mayMatch(mirrored(partition)));
         }
         return partition -> partition == null ? inNullMay : may.test(partition);
     }
@@ -78,7 +97,9 @@ final class Filing {
         if (partition == null) {
             return inNull.stream().allMatch(test::allMatch);
         }
-        return isTerm(test) ? test.allMatchTerm(Values.exactly(partition)) : test.allMatch(held(partition));
+        return isTerm(test)
+                ? test.allMatchTerm(Values.exactly(partition))
+                : test.allMatch(held(partition)) && (!mixesEras || test.allMatch(mirrored(partition)));
     }
 
     /** Whether the test is for certain values of a column that is bucketed. */
@@ -96,6 +117,10 @@ final class Filing {
     boolean isTerm(Comparison test) {
         Derivation term = test.derivation();
         return term != null && derivation.kind() == Kind.BUCKET && derivation.isSame(term);
+    }
+
+    private Values mirrored(Object partition) {
+        return held(Ints.saturatedCast(mirror((Integer) partition)));
     }
 
     private Values held(Object partition) {

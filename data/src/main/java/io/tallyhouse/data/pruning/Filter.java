@@ -2,7 +2,9 @@ package io.tallyhouse.data.pruning;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.TableLayout;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -86,7 +88,12 @@ public final class Filter {
     }
 
     public PartitionFilter partitions(PartitionSpec spec) {
-        return new PartitionFilter(this, spec);
+        return new PartitionFilter(this, spec, false);
+    }
+
+    /** Also allows for what only release 0.1.0 misfiled, unless the table is known to be younger. */
+    public PartitionFilter partitions(TableLayout table, int specId) {
+        return new PartitionFilter(this, table.spec(specId), Definitions.edition(table.definition()) > 0);
     }
 
     <T> Predicate<T> predicate(Function<Comparison, Predicate<T>> each) {

@@ -30,6 +30,9 @@ record LeadingRanges(ImmutableRangeSet<Position> ranges) {
     /** No field's encoding starts with it. */
     private static final ByteString PAST_EVERY_FIELD = ByteString.fromHex("ff");
 
+    /** A mirror turns the years round but not their months, and a time may be filed in the neighbouring year. */
+    private static final long MIRROR_MARGIN = 24;
+
     static final LeadingRanges NONE = new LeadingRanges(ImmutableRangeSet.of());
     static final LeadingRanges ALL = new LeadingRanges(ImmutableRangeSet.of(encoded(null, null)));
 
@@ -50,9 +53,9 @@ record LeadingRanges(ImmutableRangeSet<Position> ranges) {
                     .map(constant -> term == null ? Objects.requireNonNull(field.apply(constant)) : constant)
                     .toList();
             switch (test.operation()) {
-                case EQ, IN -> values.forEach(value -> ranges.add(near(field, value, value)));
-                case LT, LT_EQ -> values.forEach(value -> ranges.add(near(field, null, value)));
-                case GT, GT_EQ -> values.forEach(value -> ranges.add(near(field, value, null)));
+                case EQ, IN -> values.forEach(value -> ranges.addAll(near(filing, value, value)));
+                case LT, LT_EQ -> values.forEach(value -> ranges.addAll(near(filing, null, value)));
+                case GT, GT_EQ -> values.forEach(value -> ranges.addAll(near(filing, value, null)));
                 default -> ranges.add(encoded(null, null));
             }
         } else {
@@ -84,10 +87,20 @@ record LeadingRanges(ImmutableRangeSet<Position> ranges) {
     }
 
     /** A time may be filed one period off. A truncated int that is shown as the least int is stored below it. */
-    private static Range<Position> near(Derivation field, @Nullable Object least, @Nullable Object greatest) {
+    private static List<Range<Position>> near(Filing filing, @Nullable Object least, @Nullable Object greatest) {
+        Derivation field = filing.derivation();
         long above = Filing.isPeriod(field) ? 1 : 0;
         long below = field.kind() == Derivation.Kind.TRUNCATE ? field.width() - 1 : above;
-        return encoded(shifted(least, -below), shifted(greatest, above));
+        Range<Position> own = encoded(shifted(least, -below), shifted(greatest, above));
+        return filing.mixesEras()
+                ? List.of(
+                        own,
+                        encoded(mirrored(filing, greatest, -MIRROR_MARGIN), mirrored(filing, least, MIRROR_MARGIN)))
+                : List.of(own);
+    }
+
+    private static @Nullable Object mirrored(Filing filing, @Nullable Object period, long margin) {
+        return period instanceof Number number ? (Object) (filing.mirror(number.longValue()) + margin) : null;
     }
 
     private static @Nullable Object shifted(@Nullable Object value, long by) {

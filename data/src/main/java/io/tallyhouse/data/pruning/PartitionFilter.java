@@ -21,12 +21,14 @@ public final class PartitionFilter {
     }
 
     private final PartitionSpec spec;
+    private final boolean mayBeOfFirstRelease;
     private final Predicate<StructLike> someRows;
     private final Predicate<StructLike> allRows;
     private final LeadingRanges leading;
 
-    PartitionFilter(Filter filter, PartitionSpec spec) {
+    PartitionFilter(Filter filter, PartitionSpec spec, boolean mayBeOfFirstRelease) {
         this.spec = spec;
+        this.mayBeOfFirstRelease = mayBeOfFirstRelease;
         this.someRows = filter.predicate(this::mayMatch);
         this.allRows = filter.predicate(this::allMatch);
         this.leading = filter.fold(
@@ -75,7 +77,9 @@ public final class PartitionFilter {
             if (field.sourceId() == test.fieldId()
                     && !field.transform().isVoid()
                     && test.columnType().equals(spec.schema().findType(field.sourceId()))) {
-                fields.add(new Field(position, new Filing(new Derivation(field.transform(), test.columnType()))));
+                fields.add(new Field(
+                        position,
+                        new Filing(new Derivation(field.transform(), test.columnType()), mayBeOfFirstRelease)));
             }
         }
         return fields;

@@ -79,7 +79,7 @@ final class RowFilter implements FileChoice {
     }
 
     private PartitionFilter partitionsOf(byte[] partitionPrefix) {
-        return specs.computeIfAbsent(EntryKeys.specId(partitionPrefix), id -> filter.partitions(layout.spec(id)));
+        return specs.computeIfAbsent(EntryKeys.specId(partitionPrefix), id -> filter.partitions(layout, id));
     }
 
     private StructLike decode(byte[] partitionPrefix) {
