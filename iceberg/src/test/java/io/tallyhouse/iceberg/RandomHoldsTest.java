@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.catalog.Operation;
@@ -11,8 +12,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +63,20 @@ class RandomHoldsTest {
         assertThat(lake.rendered(table)).isEmpty();
     }
 
+    @Test
+    void aScanThatOutlivesItsHoldFindsAManifestGone() {
+        TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "1"));
+        DataFile file = lake.append(table, 0);
+        Table engine = lake.engine(table);
+        assertThat(engine.currentSnapshot().allManifests(engine.io())).hasSize(1);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+
+        lake.collectAfter(HOLD, table);
+        assertThat(Lake.paths(engine.newScan())).hasSize(1);
+        lake.collectAfter(HOLD, table);
+        assertThatThrownBy(() -> Lake.paths(engine.newScan())).isInstanceOf(NotFoundException.class);
+    }
+
     private void replaceSome(TableRef table, Random random) {
         Collections.shuffle(live, random);
         List<DataFile> inputs = live.subList(0, 1 + random.nextInt(Math.min(4, live.size())));
@@ -69,11 +91,21 @@ class RandomHoldsTest {
         now = now.plus(wait);
         loads.removeIf(load -> now.minus(load.at()).compareTo(HOLD) > 0);
         for (Load load : loads) {
+            assertThat(Lake.paths(throughColdNode(load.engine(), table).newScan()))
+                    .containsExactlyInAnyOrderElementsOf(load.paths());
             assertThat(Lake.paths(load.engine().newScan()))
                     .containsExactlyInAnyOrderElementsOf(load.paths())
                     .allMatch(path -> load.engine().io().newInputFile(path).exists());
         }
         return loads.size();
+    }
+
+    /** The same load, as a node that remembers nothing serves its files. */
+    private Table throughColdNode(Table engine, TableRef table) {
+        TableMetadata loaded = TableMetadataParser.fromJson(
+                TableMetadataParser.toJson(EngineOperations.of(engine).current()));
+        FileIO io = new EngineFileIO(lake.newNode().renderedObjects(), lake.store, table.id());
+        return new BaseTable(new StaticTableOperations(loaded, io, null), "cold");
     }
 
     private List<String> livePaths() {
