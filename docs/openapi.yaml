@@ -1743,6 +1743,7 @@ components:
         unedited-since: {type: integer, description: It lands only if nothing but blind appends and replaces followed this snapshot}
         schema-id: {type: integer, description: 'If given, it must be the current one'}
         summary: {type: object, additionalProperties: {type: string}}
+        hex-bounds: {type: boolean, description: 'If true, all bounds are in hex, also those that could be read as typed values'}
     Committed:
       type: object
       required: [snapshot-id]

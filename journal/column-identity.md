@@ -62,7 +62,7 @@ Reading the value is friendlier, and was the first choice. But Spark would read 
 And after `RENAME city TO town, ADD "City"` the file's exact match would become the new column. An error that asks for an alias settles it for all engines.
 
 A file with ids on only some columns is the one disagreement left: we read the rest by name, as SQL did in 0.1.0, and Iceberg's Java reader gives null until
-the file is compacted.
+the file is compacted. So [a commit now refuses such a file](bug-ids-on-only-some-columns.md).
 
 ## Restores
 

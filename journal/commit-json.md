@@ -18,7 +18,7 @@ the wrong way, it makes a filter skip a file that holds matching rows, and nothi
 
 One number or timestamp settles it, and nearly every event table has one. A file that mixes the two is refused. That
 also catches most writers that quote their integers, whose 8- and 16-digit values look like hex. One that quotes them
-all, in a file with no other telling bound, cannot be told from Iceberg's Java library.
+all, in a file with no other telling bound, cannot be told from Iceberg's Java library, so [such bounds are left out](bug-quoted-bounds-read-as-hex.md).
 
 ## A cached schema
 

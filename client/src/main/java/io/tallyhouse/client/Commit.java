@@ -111,7 +111,7 @@ public final class Commit {
     }
 
     ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs, Function<String, Optional<String>> receipts) {
-        ObjectNode json = fields.deepCopy().put("table-uuid", table.toString());
+        ObjectNode json = fields.deepCopy().put("table-uuid", table.toString()).put("hex-bounds", true);
         ArrayNode files = json.putArray("add-files");
         for (ContentFile<?> file : added) {
             String described = ContentFileParser.toJson(file, specs.apply(file.specId()));

@@ -90,6 +90,27 @@ class FileFormsTest extends GatewayTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1799164800000000,1799164800000001", "20270105,20270106"})
+    void soDoesANumberInQuotesThatLooksLikeHex(String lower, String upper) {
+        table.commit(table.body("append", table.file("a", bounds("1", "'" + lower + "'", "'" + upper + "'")), ""))
+                .ok();
+
+        assertThat(table.files("filter=" + encode("{'type':'eq','term':'id','value':" + lower + "}")))
+                .containsExactly("a");
+    }
+
+    @Test
+    void aCommitMaySayThatSuchBoundsAreHex() {
+        String file = table.file("a", bounds("1", "'1100000000000000'", "'1200000000000000'"));
+        table.commit(table.body("append", file, ",'hex-bounds':true")).ok();
+
+        assertThat(table.files("filter=" + encode("{'type':'eq','term':'id','value':17}")))
+                .containsExactly("a");
+        assertThat(table.files("filter=" + encode("{'type':'eq','term':'id','value':19}")))
+                .isEmpty();
+    }
+
     @Test
     void boundsThatCannotBeRightAreRefused() {
         Map.of(
@@ -97,7 +118,8 @@ class FileFormsTest extends GatewayTestBase {
                         bounds("1", "1.5", "3"), "not of type long",
                         bounds("1", "'123'", "'456'"), "not of type long",
                         bounds("1", "'12'", "'34'"), "not a value of type long",
-                        bounds("1,2", "'20270105','apple'", "'20270106','pear'"), "mix typed values with hex",
+                        bounds("1,2", "'20270105','apple'", "'20270106','pear'"), "not of type long",
+                        bounds("1,2", "'0A000000','apple'", "'0B000000','pear'"), "mix typed values with hex",
                         bounds("2", "1", "2"), "not of type string",
                         bounds("1,1", "1,1", "2,2"), "distinct")
                 .forEach((bounds, cause) -> table.commit(table.body("append", table.file("a", bounds), ""))

@@ -3,6 +3,7 @@ package io.tallyhouse.gateway;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -13,13 +14,16 @@ import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class UploadReceiptsTest extends GatewayTestBase {
     private static final String NOT_ISSUED = "add-files[0]: the upload-receipt is not one that this cluster issued";
 
-    private final UploadReceipts receipts = new UploadReceipts(TestGateway.SECRET);
+    private final UploadReceipts receipts = new UploadReceipts(TestGateway.SECRET, _ -> OptionalLong.of(Numbering.NONE));
     private final Upkeep upkeep = gateway.backend().catalog().upkeep();
 
     @Test
@@ -36,6 +40,22 @@ class UploadReceiptsTest extends GatewayTestBase {
 
         assertThat(committedWrites())
                 .containsExactly(object.version(), upload("b").version());
+    }
+
+    @Test
+    void aFileIsLookedUpUnlessItsReceiptShowsTheTablesNumbering() {
+        long own = Numbering.of(
+                gateway.backend().catalog().tables().layout(table.id(), 0).schema());
+        StoredObject object = upload("a");
+        Function<OptionalLong, String> numbered = numbering -> file("a", new UploadReceipts(TestGateway.SECRET, _ -> numbering).issue(object));
+        List<String> files = Stream.of(OptionalLong.empty(), OptionalLong.of(own + 1), OptionalLong.of(own))
+                .map(numbered)
+                .toList();
+        gateway.store().deleteAll(List.of(upload("a").version()));
+
+        append(files.get(0)).refused(400, "is missing");
+        append(files.get(1)).refused(400, "is missing");
+        append(files.get(2)).ok();
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.cluster.ClusterService;
 import io.tallyhouse.cluster.DurableFiles;
 import io.tallyhouse.cluster.Role;
+import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.Gateway;
 import io.tallyhouse.gateway.GatewaySettings;
@@ -211,7 +212,7 @@ final class Node implements AutoCloseable {
                 iceberg.renderedObjects(),
                 credentials,
                 security.permits(),
-                new UploadReceipts(signing),
+                new UploadReceipts(signing, Numbering::ofTail),
                 admission,
                 settings,
                 clock.checked(),

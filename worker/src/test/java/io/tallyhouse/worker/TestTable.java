@@ -16,11 +16,13 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +88,23 @@ public final class TestTable {
 
     public FileEntry append(FileEntry file) {
         commit(Operation.APPEND, List.of(file), List.of());
+        return file;
+    }
+
+    /** As an earlier release did, without a look at its footer. */
+    public FileEntry appendUnseen(FileEntry file) {
+        StoredObject object =
+                warehouse.store.stat(TablePaths.key(id, file.getPath())).orElseThrow();
+        Commit commit = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.newBuilder()
+                        .setOperation(Operation.APPEND)
+                        .addAdd(file))
+                .addKnownUploads(KnownUpload.newBuilder()
+                        .setPath(file.getPath())
+                        .setWriteId(object.writeId())
+                        .setWrittenAtMs(object.writtenAtMs()))
+                .build();
+        catalog.commits().commit(ref, commit);
         return file;
     }
 

@@ -6,6 +6,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
@@ -37,7 +38,7 @@ record ImaginedStore(InstantSource clock) implements ObjectStore {
 
     @Override
     public InputStream read(StoredObject object, long offset, long length) {
-        throw onlyLooksUp();
+        return new ByteArrayInputStream(new byte[Math.toIntExact(length)]);
     }
 
     @Override
@@ -56,6 +57,6 @@ record ImaginedStore(InstantSource clock) implements ObjectStore {
     }
 
     private static UnsupportedOperationException onlyLooksUp() {
-        return new UnsupportedOperationException("imagined files can only be looked up");
+        return new UnsupportedOperationException("imagined files can only be looked up and read");
     }
 }

@@ -24,6 +24,7 @@ import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.StoredObject;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class Committer implements Commits {
     private final ShardClient shards;
     private final StoreChecks store;
     private final Rechecks rechecks;
-    private final ReusedNames reusedNames;
+    private final ColumnChecks columns;
     private final Tables tables;
     private final Pins pins;
     private final RandomGenerator random;
@@ -56,7 +57,7 @@ final class Committer implements Commits {
         this.shards = shards;
         this.store = store;
         this.rechecks = new Rechecks(shards, store);
-        this.reusedNames = new ReusedNames(tables, store);
+        this.columns = new ColumnChecks(tables, store.store());
         this.tables = tables;
         this.pins = pins;
         this.random = random;
@@ -170,19 +171,22 @@ final class Committer implements Commits {
             TableId table, Commit commit, long checkedAtIndex, Steps steps) {
         boolean repeated = checkedAtIndex != 0;
         CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit);
+        boolean checksAll = columns.concernAll(table, commit, repeated);
         if (repeated) {
             rechecks.requireUnknown(table, plan.uncheckedFiles());
-        } else {
+        } else if (!checksAll) {
             plan.acceptKnownUploads(store::mayTrust);
         }
         List<FileChanges.Addition.Builder> unchecked = plan.uncheckedFiles();
-        boolean checksNames = reusedNames.mayConcern(table, commit, repeated);
-        return steps.run(checksNames || !unchecked.isEmpty(), () -> {
-                    store.completeFiles(table, unchecked);
+        return steps.run(checksAll || !unchecked.isEmpty(), () -> {
+                    List<StoredObject> objects = store.completeFiles(table, unchecked);
                     TableCommand.Land.Builder land =
                             TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
-                    if (checksNames) {
-                        land.getHeaderBuilder().setNamesCheckedVersion(reusedNames.check(table, commit));
+                    if (checksAll) {
+                        land.getHeaderBuilder()
+                                .setNamesCheckedVersion(columns.checkAll(table, commit, unchecked, objects));
+                    } else if (!unchecked.isEmpty()) {
+                        columns.checkSome(table, commit, unchecked, objects);
                     }
                     return land;
                 })

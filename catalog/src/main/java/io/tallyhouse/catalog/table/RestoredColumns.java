@@ -60,6 +60,9 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
                         Iterables.concat(present.getSchemaIdsList(), List.of(schema.schemaId())), schema.schemaId()));
         next.getViewBuilder().clearEarlier().addAllEarlier(Definitions.versionsThrough(present));
         followSources(specs, schema, next);
+        if (TypeChanges.changesAType(now.schema(), schema)) {
+            next.getViewBuilder().setEdition(Definitions.edition(present) + 1);
+        }
 
         PartitionSpec spec = partitioning(schema, revived);
         Set<Integer> specIds = new TreeSet<>(present.getSpecIdsList());

@@ -2,8 +2,6 @@ package io.tallyhouse.catalog.table;
 
 import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
-import io.tallyhouse.data.columns.Footers;
-import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -13,23 +11,20 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.stream.Gatherers;
 
 /** The part of a commit that needs I/O, and so is made before the log: are its files safely stored? */
 record StoreChecks(ObjectStore store) {
     private static final int KEYS_PER_CALL = 1_000;
-    private static final int FOOTERS_AT_ONCE = 8;
 
     boolean mayTrust(KnownUpload upload) {
         return store.hasLostNothingFrom(upload.getWrittenAtMs());
     }
 
-    /** Gives each file the write id and time that the store reports. */
-    void completeFiles(TableId table, List<Addition.Builder> files) {
+    /** Gives each file the write id and time that the store reports, and returns their objects. */
+    List<StoredObject> completeFiles(TableId table, List<Addition.Builder> files) {
+        List<StoredObject> objects = new ArrayList<>(files.size());
         for (List<Addition.Builder> batch : Lists.partition(files, KEYS_PER_CALL)) {
             List<StoredObject> found = find(
                     table,
@@ -44,7 +39,9 @@ record StoreChecks(ObjectStore store) {
                 file.setWriteId(object.writeId());
                 batch.get(index).setWrittenWallMs(object.writtenAtMs());
             }
+            objects.addAll(found);
         }
+        return objects;
     }
 
     /** The caller has just written or read these, so they are looked for only when the shard asks for a recheck. */
@@ -57,19 +54,6 @@ record StoreChecks(ObjectStore store) {
                             .formatted(batch.get(index).getPath()));
                 }
             }
-        }
-    }
-
-    /** Passes the columns of each file whose footer can be decoded, with its location. */
-    void readColumns(TableId table, List<String> paths, BiConsumer<StoredColumn, String> each) {
-        for (List<String> batch : Lists.partition(paths, KEYS_PER_CALL)) {
-            Iterator<String> path = batch.iterator();
-            find(table, batch).stream()
-                    .gather(Gatherers.mapConcurrent(FOOTERS_AT_ONCE, object -> Footers.columns(store, object)))
-                    .forEachOrdered(found -> {
-                        String location = TablePaths.uri(table, path.next());
-                        found.ifPresent(columns -> each.accept(columns, location));
-                    });
         }
     }
 

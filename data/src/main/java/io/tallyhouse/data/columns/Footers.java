@@ -38,6 +38,9 @@ public final class Footers {
     private static final int MAX_SKIPPED_DEPTH = 16;
     private static final byte END_OF_STRUCT = 0;
 
+    /** A file's schema as a tree, and as its footer lists it. */
+    public record Stored(StoredColumn root, List<SchemaElement> elements) {}
+
     private Footers() {}
 
     /** Whether the file is plain Parquet whose columns are the table's. */
@@ -49,30 +52,52 @@ public final class Footers {
 
     /** Empty if the object has no footer that can be decoded, in which case no reader shows any of its values. */
     public static Optional<StoredColumn> columns(ObjectStore store, StoredObject object) {
+        return schema(store, object).map(Stored::root);
+    }
+
+    /** Empty where {@link #columns} is. */
+    public static Optional<Stored> schema(ObjectStore store, StoredObject object) {
         if (object.size() < TRAILER_BYTES) {
             return Optional.empty();
         }
         int tailBytes = (int) Math.min(TAIL_BYTES, object.size());
         byte[] tail = read(store, object, object.size() - tailBytes, tailBytes);
-        int end = tailBytes - TRAILER_BYTES;
-        int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+        int length = footerLength(tail);
         long start = object.size() - TRAILER_BYTES - length;
-        byte[] magic = Arrays.copyOfRange(tail, end + Integer.BYTES, tailBytes);
-        if (!Arrays.equals(magic, ParquetFileWriter.MAGIC) || length <= 0 || start < 0) {
-            return Optional.empty();
-        }
-        byte[] footer = length <= end
-                ? Arrays.copyOfRange(tail, end - length, end)
-                : read(store, object, start, Math.min(length, MAX_SCHEMA_BYTES));
+        return length <= tailBytes - TRAILER_BYTES || start < 0
+                ? schemaIn(tail)
+                : decode(read(store, object, start, Math.min(length, MAX_SCHEMA_BYTES)));
+    }
+
+    /** Empty unless these last bytes of a file hold its whole footer. */
+    static Optional<Stored> schemaIn(byte[] tail) {
+        int end = tail.length - TRAILER_BYTES;
+        int length = footerLength(tail);
+        return length <= 0 || length > end ? Optional.empty() : decode(Arrays.copyOfRange(tail, end - length, end));
+    }
+
+    /** Not positive if the bytes do not end as a Parquet file does. */
+    static int footerLength(byte[] tail) {
+        int end = tail.length - TRAILER_BYTES;
+        return end >= 0
+                        && Arrays.equals(
+                                Arrays.copyOfRange(tail, end + Integer.BYTES, tail.length), ParquetFileWriter.MAGIC)
+                ? ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end)
+                : 0;
+    }
+
+    private static Optional<Stored> decode(byte[] footer) {
         try {
-            return Optional.of(StoredColumn.of(nodes(footer)));
+            List<SchemaElement> elements = elements(footer);
+            return Optional.of(new Stored(
+                    StoredColumn.of(elements.stream().map(Footers::node).toList()), elements));
         } catch (TException | RuntimeException | StackOverflowError damaged) {
             // Generated code skips unknown fields to any depth.
             return Optional.empty();
         }
     }
 
-    private static List<StoredColumn.Node> nodes(byte[] footer) throws TException {
+    private static List<SchemaElement> elements(byte[] footer) throws TException {
         TProtocol thrift = BoundedThrift.of(ByteBuffer.wrap(footer));
         thrift.readStructBegin();
         TField field = thrift.readFieldBegin();
@@ -83,19 +108,23 @@ public final class Footers {
             TProtocolUtil.skip(thrift, field.type, MAX_SKIPPED_DEPTH);
             field = thrift.readFieldBegin();
         }
-        List<StoredColumn.Node> nodes = new ArrayList<>();
+        List<SchemaElement> elements = new ArrayList<>();
         for (int left = thrift.readListBegin().size; left > 0; left--) {
             SchemaElement element = new SchemaElement();
             element.read(thrift);
-            nodes.add(new StoredColumn.Node(
-                    element.name,
-                    element.isSetField_id() ? element.field_id : null,
-                    "",
-                    kind(element),
-                    element.repetition_type == FieldRepetitionType.REPEATED,
-                    element.num_children));
+            elements.add(element);
         }
-        return nodes;
+        return elements;
+    }
+
+    private static StoredColumn.Node node(SchemaElement element) {
+        return new StoredColumn.Node(
+                element.name,
+                element.isSetField_id() ? element.field_id : null,
+                "",
+                kind(element),
+                element.repetition_type == FieldRepetitionType.REPEATED,
+                element.num_children);
     }
 
     private static String kind(SchemaElement element) {

@@ -26,7 +26,14 @@ public final class NameHistories {
     public static NameHistory moved(NameHistory history, Schema from, Schema to) {
         Names names = new Names(from, history);
         names.addAll(to);
-        return names.beside(to, history);
+        boolean hasUnfitSchema = history.getHasUnfitSchema() || !TypeChanges.canReadFiles(from, to);
+        return names.beside(
+                to, history.toBuilder().setHasUnfitSchema(hasUnfitSchema).build());
+    }
+
+    /** Whether no file may be committed before its footer has been compared with this history and its schema. */
+    public static boolean guardsNewFiles(NameHistory history) {
+        return history.getReusesNames() || history.getHasUnfitSchema();
     }
 
     /** For a table that has never had a file, in which no name has meant anything yet. */

@@ -2,11 +2,13 @@ package io.tallyhouse.data.columns;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.DefinitionView;
+import java.util.Map;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types.NestedField;
 
 /** Which changes of a column's type leave what is stored readable. */
 public final class TypeChanges {
@@ -17,6 +19,26 @@ public final class TypeChanges {
         return (from.isPrimitiveType() && to.isPrimitiveType())
                 ? TypeUtil.isPromotionAllowed(from, to.asPrimitiveType())
                 : from.typeId() == to.typeId();
+    }
+
+    /** Whether every file that is written with one schema reads with the other. */
+    public static boolean canReadFiles(Schema from, Schema to) {
+        Map<Integer, Integer> parents = TypeUtil.indexParents(to.asStruct());
+        return TypeUtil.indexById(to.asStruct()).values().stream().allMatch(field -> {
+            NestedField former = from.findField(field.fieldId());
+            Integer parent = parents.get(field.fieldId());
+            return former == null
+                    ? field.isOptional() || (parent != null && from.findField(parent) == null)
+                    : canRead(former.type(), field.type()) && (former.isRequired() || field.isOptional());
+        });
+    }
+
+    /** Whether a field id of both schemas has bounds of another type in the second. */
+    public static boolean changesAType(Schema from, Schema to) {
+        return from.idToName().keySet().stream().anyMatch(id -> {
+            Type type = to.findType(id);
+            return type != null && type.isPrimitiveType() && !type.equals(from.findType(id));
+        });
     }
 
     /**

@@ -1,6 +1,9 @@
 package io.tallyhouse.gateway.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -19,14 +22,25 @@ import io.tallyhouse.model.store.UploadReceipts;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Reads the body of a native commit. */
 final class CommitJson {
     private static final String BASE = "base-snapshot-id";
     private static final String READ = "read-snapshot-id";
     private static final String UNEDITED = "unedited-since";
+    private static final String HEX_BOUNDS = "hex-bounds";
     private static final Set<String> FIELDS = Set.of(
-            "table-uuid", "operation", "add-files", "remove-files", BASE, READ, UNEDITED, "schema-id", "summary");
+            "table-uuid",
+            "operation",
+            "add-files",
+            "remove-files",
+            BASE,
+            READ,
+            UNEDITED,
+            "schema-id",
+            "summary",
+            HEX_BOUNDS);
 
     private CommitJson() {}
 
@@ -43,6 +57,8 @@ final class CommitJson {
         SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder()
                 .setOperation(operation(body.text("operation")))
                 .putAllSummary(body.textMap("summary"));
+        boolean hasHexBounds = body.flag(HEX_BOUNDS);
+        Supplier<Long> numbering = Suppliers.memoize(() -> Numbering.of(layout.schema()));
         Commit.Builder commit = Commit.newBuilder()
                 .setSchemaId(schemaId)
                 .setLayoutVersion(layout.definition().getVersion())
@@ -51,8 +67,8 @@ final class CommitJson {
             Fields file = new Fields(json);
             FileEntry entry;
             try {
-                entry = entry(file, table, layout);
-                knownUpload(file, table, entry, receipts).ifPresent(commit::addKnownUploads);
+                entry = entry(file, table, layout, hasHexBounds);
+                knownUpload(file, table, entry, receipts, numbering).ifPresent(commit::addKnownUploads);
             } catch (RequestException refusal) {
                 throw refusal.failure().because("add-files[" + snapshot.getAddCount() + "]: " + refusal.getMessage());
             }
@@ -69,8 +85,9 @@ final class CommitJson {
         return commit.build();
     }
 
-    private static FileEntry entry(Fields file, TableId table, TableLayout layout) {
-        FileEntry entry = Request.validated("value", () -> FileEntries.of(table, layout, new PostedFile(file, layout)));
+    private static FileEntry entry(Fields file, TableId table, TableLayout layout, boolean hasHexBounds) {
+        FileEntry entry = Request.validated(
+                "value", () -> FileEntries.of(table, layout, new PostedFile(file, layout, hasHexBounds)));
         PostedBounds.checkOrder(entry, layout);
         return file.has("data-sequence-number")
                 ? entry.toBuilder()
@@ -79,8 +96,9 @@ final class CommitJson {
                 : entry;
     }
 
+    /** Empty if the commit must ask the store, for the file or for its footer. */
     private static Optional<KnownUpload> knownUpload(
-            Fields file, TableId table, FileEntry entry, UploadReceipts receipts) {
+            Fields file, TableId table, FileEntry entry, UploadReceipts receipts, Supplier<Long> numbering) {
         if (!file.has(UploadReceipts.FIELD)) {
             return Optional.empty();
         }
@@ -88,6 +106,11 @@ final class CommitJson {
         if (receipt.getSizeBytes() != entry.getSizeBytes()) {
             throw Failure.INVALID.because("the %s gives a size of %d bytes, not %d"
                     .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
+        }
+        boolean numberedRightly = receipt.hasNumbering()
+                && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
+        if (Footers.hasTableColumns(entry) && !numberedRightly) {
+            return Optional.empty();
         }
         return Optional.of(KnownUpload.newBuilder()
                 .setPath(entry.getPath())

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A posted file's bounds, in Iceberg's binary form. They come in two spellings: the REST specification has typed
  * values, while Iceberg's Java library writes the binary form in hex. The string bound "4142" is valid in both and
- * means different things, so the file's other bounds decide. If none can, the bound is left out: a missing bound only
+ * means different things, as does "1799164800000000" from a writer that quotes its numbers. So the file's other
+ * bounds decide. If none can, the bound is left out: a missing bound only
  * prunes less, and a misread one loses rows.
  */
 final class PostedBounds {
@@ -29,13 +31,18 @@ final class PostedBounds {
         EITHER
     }
 
+    /** A number that a writer may have quoted, and that is as long as the hex of four or eight bytes. */
+    private static final Pattern QUOTED_NUMBER = Pattern.compile("(?=.{8}$|.{16}$)[1-9][0-9]*([eE][0-9]+)?");
+
     private final TableLayout layout;
     private final Map<Integer, ByteBuffer> lower;
     private final Map<Integer, ByteBuffer> upper;
-    private Spelling spelling = Spelling.EITHER;
+    private Spelling spelling;
 
-    PostedBounds(Map<Integer, JsonNode> lower, Map<Integer, JsonNode> upper, TableLayout layout) {
+    /** @param isHex the commit says so */
+    PostedBounds(Map<Integer, JsonNode> lower, Map<Integer, JsonNode> upper, TableLayout layout, boolean isHex) {
         this.layout = layout;
+        this.spelling = isHex ? Spelling.HEX : Spelling.EITHER;
         lower.forEach(this::observe);
         upper.forEach(this::observe);
         this.lower = decode(lower);
@@ -81,7 +88,7 @@ final class PostedBounds {
         }
         return switch (type.typeId()) {
             case STRING, DECIMAL, BINARY, FIXED -> Spelling.EITHER;
-            default -> Spelling.HEX;
+            default -> QUOTED_NUMBER.matcher(value.textValue()).matches() ? Spelling.EITHER : Spelling.HEX;
         };
     }
 

@@ -30,10 +30,10 @@ final class PostedFile implements DeleteFile {
     private final Map<Integer, Long> nullValueCounts;
     private final Map<Integer, Long> nanValueCounts;
 
-    PostedFile(Fields file, TableLayout layout) {
+    PostedFile(Fields file, TableLayout layout, boolean hasHexBounds) {
         this.file = file;
         spec = layout.spec(file.id("spec-id"));
-        bounds = new PostedBounds(columnMap("lower-bounds"), columnMap("upper-bounds"), layout);
+        bounds = new PostedBounds(columnMap("lower-bounds"), columnMap("upper-bounds"), layout, hasHexBounds);
         columnSizes = counts("column-sizes");
         valueCounts = counts("value-counts");
         nullValueCounts = counts("null-value-counts");

@@ -30,7 +30,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.types.Type;
 
 /** A commit's changes to schemas, specs, sort orders and properties, made by Iceberg's builder and then checked. */
 final class DefinitionEdit {
@@ -86,7 +85,7 @@ final class DefinitionEdit {
                     .values()
                     .forEach(spec -> TypeChanges.followSources(spec, next.schema(), definition.getViewBuilder()));
         }
-        if (changesAType()) {
+        if (TypeChanges.changesAType(base.schema(), next.schema())) {
             definition.getViewBuilder().setEdition(Definitions.edition(listing.definition()) + 1);
         }
         addParts(change, listing.schemas(), next.schemas().stream().map(Definitions::part));
@@ -146,15 +145,6 @@ final class DefinitionEdit {
                 throw Failure.CONFLICT.because("Requirement failed: partition specs were added concurrently");
             }
         }
-    }
-
-    private boolean changesAType() {
-        return base.schema().idToName().keySet().stream().anyMatch(id -> {
-            Type type = next.schema().findType(id);
-            return type != null
-                    && type.isPrimitiveType()
-                    && !type.equals(base.schema().findType(id));
-        });
     }
 
     private void addParts(DefinitionChange.Builder change, Map<Integer, String> stored, Stream<DefinitionPart> parts) {

@@ -12,6 +12,8 @@ import io.tallyhouse.model.RequestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Signed statements that an object once existed, which any node can check without asking the store. A receipt does not
@@ -30,19 +32,31 @@ public final class UploadReceipts {
 
     private final HashFunction keyedHash;
 
+    private final Function<byte[], OptionalLong> numberingOfTail;
+
+    /** Its receipts say nothing of a footer. */
     public UploadReceipts(ClusterSecret secret) {
+        this(secret, _ -> OptionalLong.empty());
+    }
+
+    public UploadReceipts(ClusterSecret secret, Function<byte[], OptionalLong> numberingOfTail) {
+        this.numberingOfTail = numberingOfTail;
         this.keyedHash = Hashing.hmacSha256(secret.keyFor("upload-receipts"));
     }
 
     public String issue(StoredObject object) {
-        byte[] fields = Receipt.newBuilder()
+        return issue(object, new byte[0]);
+    }
+
+    /** @param tail some of the object's last bytes */
+    public String issue(StoredObject object, byte[] tail) {
+        Receipt.Builder receipt = Receipt.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setWriteId(object.writeId())
                 .setSizeBytes(object.size())
-                .setWrittenAtMs(object.writtenAtMs())
-                .build()
-                .toByteArray();
-        return sign(object.key(), fields);
+                .setWrittenAtMs(object.writtenAtMs());
+        numberingOfTail.apply(tail).ifPresent(receipt::setNumbering);
+        return sign(object.key(), receipt.build().toByteArray());
     }
 
     /** Refuses with {@code INVALID} any text but one that {@link #issue} gave for this key. */

@@ -42,7 +42,7 @@ record MultipartUploads(ObjectStore store, ObjectWrites writes, RandomGenerator 
         Payload.checkSize(completion.size(), maxObjectBytes);
         writes.checkConditions(call);
         SlowReply.send(call.exchange(), new Assembly(store, completion)::run, object -> {
-            writes.giveReceipt(call, object);
+            ObjectWrites.giveReceipt(call, writes.receipts().issue(object));
             return result("CompleteMultipartUploadResult", upload).add("ETag", ETags.of(object));
         });
     }

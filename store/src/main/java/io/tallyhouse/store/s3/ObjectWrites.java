@@ -30,7 +30,9 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
             }
         } else {
             checkConditions(call);
-            giveReceipt(call, store.put(call.key(), new DigestInputStream(payload.content(), digest), md5));
+            TailStream content = new TailStream(new DigestInputStream(payload.content(), digest));
+            StoredObject object = store.put(call.key(), content, md5);
+            giveReceipt(call, receipts.issue(object, content.tail()));
         }
         acknowledge(call, payload, md5.get());
     }
@@ -60,7 +62,7 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
         return store.beginPut(call.key(), content, md5)
                 .thenAcceptAsync(
                         object -> {
-                            giveReceipt(call, object);
+                            giveReceipt(call, receipts.issue(object, content));
                             acknowledge(call, payload, md5);
                         },
                         replying);
@@ -77,9 +79,9 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
     }
 
     /** A slow reply's headers have gone already, so it has no receipt. */
-    void giveReceipt(Call call, StoredObject object) {
+    static void giveReceipt(Call call, String receipt) {
         if (call.exchange().status() == null) {
-            call.exchange().replyHeaders().set(UploadReceipts.HEADER, receipts.issue(object));
+            call.exchange().replyHeaders().set(UploadReceipts.HEADER, receipt);
         }
     }
 

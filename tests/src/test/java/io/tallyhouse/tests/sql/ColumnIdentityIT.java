@@ -115,9 +115,13 @@ class ColumnIdentityIT extends ColumnsTest {
     }
 
     @Test
-    void columnsWithoutIdsBesideOnesWithThemGoByName() {
+    void aFileHasIdsForAllItsColumnsOrForNone() {
         run("CREATE TABLE t (id BIGINT, s STRUCT(a INTEGER), city VARCHAR)" + UNCOMPACTED);
-        add("1::BIGINT AS id, {'a': 7} AS s, 'Oslo' AS city", "s: 2");
+        String row = "1::BIGINT AS id, {'a': 7} AS s, 'Oslo' AS city";
+        assertFails(INVALID, "has field ids, but none for 'id'", () -> add(row, "s: 2"));
+        assertFails(INVALID, "has field ids, but none for 'a'", () -> add(row, "id: 1, s: 2, city: 3"));
+
+        add(row, "");
         alter("RENAME city TO town", "RENAME s.a TO b");
         assertRows("SELECT id, s.b, town FROM t", "1|7|Oslo");
         assertThat(clientRows()).containsExactly("1|Record(7)|Oslo");
@@ -169,6 +173,19 @@ class ColumnIdentityIT extends ColumnsTest {
         Map<Integer, ByteBuffer> bounds = Map.of(3, UTF_8.encode("a@b.c"), 4, UTF_8.encode("NO"));
         DataFile file = DataFiles.builder(table("t").spec())
                 .copy(upload("1::BIGINT AS id, 'a@b.c' AS email, 'NO' AS country", "id: 1, email: 3, country: 4"))
+                .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
+                .build();
+        table("t").commit(Commit.append(List.of(file)));
+
+        assertRefused(UNSUPPORTED, "written for another table", "FROM t WHERE country = 'NO'");
+    }
+
+    @Test
+    void norIfItHasOnlyTheTablesOwnIdsInAnotherOrder() {
+        run("CREATE TABLE t (email VARCHAR, country VARCHAR)" + UNCOMPACTED);
+        Map<Integer, ByteBuffer> bounds = Map.of(2, UTF_8.encode("a@b.c"), 1, UTF_8.encode("NO"));
+        DataFile file = DataFiles.builder(table("t").spec())
+                .copy(upload("'a@b.c' AS email, 'NO' AS country", "email: 2, country: 1"))
                 .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
                 .build();
         table("t").commit(Commit.append(List.of(file)));

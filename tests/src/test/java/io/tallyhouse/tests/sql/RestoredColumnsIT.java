@@ -3,7 +3,13 @@ package io.tallyhouse.tests.sql;
 import static io.tallyhouse.model.Failure.INVALID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +52,26 @@ class RestoredColumnsIT extends ColumnsTest {
         assertThat(rows("FROM t")).isEqualTo(replaced);
         assertThat(table("t").schema().asStruct()).isEqualTo(replacedSchema);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aFileThatAReplacementOrARestoreOvertookIsRefused() {
+        run("CREATE TABLE t" + UNCOMPACTED + " AS SELECT 1::BIGINT AS code");
+        List<DataFile> number = written(2L);
+        run("CREATE OR REPLACE TABLE t AS SELECT 'one' AS code");
+        assertFails(INVALID, "code does not read as string", () -> table("t").commit(Commit.append(number)));
+
+        List<DataFile> text = written("eighteen");
+        table("t").restore(1);
+        assertFails(INVALID, "code does not read as long", () -> table("t").commit(Commit.append(text)));
+
+        table("t").commit(Commit.append(number));
+        assertEveryReaderGives("1", "2");
+    }
+
+    private List<DataFile> written(Object code) {
+        Table table = table("t");
+        return table.write(List.<Record>of(GenericRecord.create(table.schema()).copy("code", code)));
     }
 
     @Test

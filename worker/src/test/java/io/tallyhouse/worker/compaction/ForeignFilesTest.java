@@ -117,7 +117,7 @@ class ForeignFilesTest {
                         "SELECT 1 AS id, TIMESTAMP_NS '2027-01-05 12:00:00.000000001' AS seen",
                         "FIELD_IDS {id: 1, seen: 3}"),
                 duckDb("SELECT unnest([1, 2]) AS id", idOnly))) {
-            odd.add(table.append(table.writer.bytes(bytes, 1)));
+            odd.add(table.appendUnseen(table.writer.bytes(bytes, 1)));
             table.append(odd.size());
         }
         odd.add(table.append(table.writer.bytes(good, 2)));
@@ -179,7 +179,7 @@ class ForeignFilesTest {
         for (int copy = 0; copy < 300; copy++) {
             byte[] damaged = good.clone();
             damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
-            table.append(table.writer.bytes(damaged, 10));
+            table.appendUnseen(table.writer.bytes(damaged, 10));
         }
         settle();
 

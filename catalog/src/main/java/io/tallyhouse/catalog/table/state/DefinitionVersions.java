@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
 import io.tallyhouse.catalog.table.proto.TableOptions;
+import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -59,7 +60,7 @@ final class DefinitionVersions {
             table.row.clearStoredDefinitionVersion();
         }
         Schemas.unlist(table, before, change, endMs);
-        if (!next.getNames().getReusesNames()) {
+        if (!NameHistories.guardsNewFiles(next.getNames())) {
             table.row.clearReusedNamesVersion();
         } else if (next.getCurrentSchemaId() != before.getCurrentSchemaId()
                 || !next.getNames().equals(before.getNames())) {

@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.write;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
@@ -134,8 +135,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                 TypeUtil.indexById(table.schema().asStruct());
         boolean fits = head.required("table-uuid").asText().equals(table.uuid().toString())
                 && written.values().stream().allMatch(field -> isSame(field, now.findField(field.fieldId())))
-                && now.columns().stream()
-                        .allMatch(column -> column.isOptional() || written.containsKey(column.fieldId()));
+                && TypeChanges.canReadFiles(table.schema(), now);
         if (!fits) {
             throw Failure.CONFLICT.because("the columns of %s changed while the statement ran".formatted(table.name()));
         }
@@ -147,7 +147,6 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         return now != null
                 && (type.isPrimitiveType()
                         ? type.equals(now.type())
-                        : type.typeId() == now.type().typeId())
-                && (written.isRequired() || now.isOptional());
+                        : type.typeId() == now.type().typeId());
     }
 }

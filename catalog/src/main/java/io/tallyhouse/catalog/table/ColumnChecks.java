@@ -1,0 +1,142 @@
+package io.tallyhouse.catalog.table;
+
+import com.google.common.base.Suppliers;
+import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.NameHistories;
+import io.tallyhouse.data.columns.NewFileIds;
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.parquet.NewFileTypes;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.NameHistory;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+
+/**
+ * Compares the footers of a commit's files with the schema that the commit is for. A known upload is spared this, unless
+ * the table's past lets a writer have other columns in mind. The shard sends back a commit whose node did not know that.
+ */
+record ColumnChecks(Tables tables, ObjectStore store) {
+    private static final int FOOTERS_AT_ONCE = 32;
+
+    /** Whether the commit needs {@link #checkAll}. Never blocks. */
+    boolean concernAll(TableId table, Commit commit, boolean wasSentBack) {
+        return commit.getSnapshotsCount() > 0
+                && (wasSentBack
+                        || isDoubtful(commit.getDefinitionChange().getNext())
+                        || tables.cachedLayout(table)
+                                .filter(layout -> isDoubtful(layout.definition()))
+                                .isPresent());
+    }
+
+    /** For every file of a commit. Returns the version of the definition that they fit. */
+    long checkAll(TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects) {
+        TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
+        check(table, commit, files, objects, () -> now);
+        return now.definition().getVersion();
+    }
+
+    void checkSome(TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects) {
+        long version = Math.max(commit.getDefinitionVersion(), commit.getLayoutVersion());
+        check(table, commit, files, objects, () -> tables.layout(table, version));
+    }
+
+    private void check(
+            TableId table,
+            Commit commit,
+            List<Addition.Builder> files,
+            List<StoredObject> objects,
+            Supplier<TableLayout> layout) {
+        Supplier<Rules> rules = Suppliers.memoize(() -> rules(table, commit, layout.get()));
+        IntStream.range(0, files.size())
+                .filter(index -> Footers.hasTableColumns(files.get(index).getFile()))
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        FOOTERS_AT_ONCE, index -> Map.entry(index, Footers.schema(store, objects.get(index)))))
+                .forEachOrdered(found -> found.getValue().ifPresent(footer -> {
+                    FileEntry.Builder file = files.get(found.getKey()).getFileBuilder();
+                    rules.get().check(footer, file, TablePaths.uri(table, file.getPath()));
+                }));
+    }
+
+    private static boolean isDoubtful(Definition definition) {
+        return NameHistories.guardsNewFiles(definition.getNames()) || mayHaveHadOtherTypes(definition);
+    }
+
+    private static boolean mayHaveHadOtherTypes(Definition definition) {
+        return definition.getNames().getHasUnfitSchema()
+                || definition.getRedefinedAfterSnapshot() > 0
+                || definition.getGapsCount() > 0;
+    }
+
+    private Rules rules(TableId table, Commit commit, TableLayout now) {
+        DefinitionChange change = commit.getDefinitionChange();
+        Definition definition = change.getNext().hasNames() ? change.getNext() : now.definition();
+        int schemaId = commit.hasDefinitionChange()
+                ? change.getNext().getCurrentSchemaId()
+                : (commit.hasSchemaId() ? commit.getSchemaId() : definition.getCurrentSchemaId());
+        Schema schema = schema(table, change, now, schemaId);
+        NameHistory names = definition.getNames();
+        return new Rules(
+                definition, schema, now.specs(), TableColumns.of(schema, names), new NewFileIds(schema, names));
+    }
+
+    private Schema schema(TableId table, DefinitionChange change, TableLayout now, int id) {
+        return change.getAddedPartsList().stream()
+                .filter(added -> added.getKind() == DefinitionPart.Kind.SCHEMA && added.getId() == id)
+                .findAny()
+                .or(() -> id == now.schema().schemaId()
+                        ? Optional.empty()
+                        : tables.parts(table, DefinitionPart.Kind.SCHEMA, List.of(id)).stream()
+                                .findAny())
+                .map(part -> SchemaParser.fromJson(part.getJson()))
+                .orElse(now.schema());
+    }
+
+    private record Rules(
+            Definition definition,
+            Schema schema,
+            Map<Integer, PartitionSpec> specs,
+            TableColumns columns,
+            NewFileIds ids) {
+        void check(Footers.Stored footer, FileEntry.Builder file, String location) {
+            if (definition.getNames().getReusesNames()) {
+                columns.requireNoReusedName(footer.root(), location);
+            }
+            NewFileIds.requireAllOrNone(footer.root(), location);
+            if (definition.getGapsCount() > 0) {
+                ids.requireKnown(footer.root(), location);
+            }
+            try {
+                columns.identify(footer.root(), location);
+            } catch (RequestException _) {
+                // Readers refuse it, but only if no filter has skipped it by the bounds of other columns.
+                file.clearColumns();
+                return;
+            }
+            if (mayHaveHadOtherTypes(definition)) {
+                PartitionSpec spec = specs.getOrDefault(file.getSpecId(), PartitionSpec.unpartitioned());
+                new NewFileTypes(schema, columns).requireFit(footer.elements(), file.build(), spec, location);
+            }
+        }
+    }
+}

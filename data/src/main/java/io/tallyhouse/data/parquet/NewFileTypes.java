@@ -1,0 +1,101 @@
+package io.tallyhouse.data.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+
+/**
+ * Refuses, as {@code INVALID}, a file that was written for other types than its table has now. Create-or-replace keeps a
+ * column's field id whatever becomes of its type, so only the footer can tell.
+ */
+public record NewFileTypes(Schema schema, TableColumns columns) {
+    /** @param spec the file's, whose identity fields stand in for columns that it does not store */
+    public void requireFit(List<SchemaElement> footer, FileEntry entry, PartitionSpec spec, String file) {
+        try {
+            MessageType stored = columns.identify(
+                    new ParquetMetadataConverter()
+                            .fromParquetMetadata(new FileMetaData(1, footer, 0, List.of()))
+                            .getFileMetaData()
+                            .getSchema(),
+                    file);
+            var _ = new Decoder(stored, schema, spec);
+            requireSameMeaning(stored);
+            if (entry.getKind() == FileKind.DATA) {
+                requirePresent(stored, schema.asStruct(), spec);
+                entry.getColumnsList().forEach(this::requireNoNull);
+            }
+        } catch (IOException | RuntimeException unfit) {
+            throw Failure.INVALID.because(
+                    "file '%s' does not fit the table, whose columns may have been replaced since it was written: %s"
+                            .formatted(file, unfit.getMessage()),
+                    unfit);
+        }
+    }
+
+    /** Readers take a local time for UTC, and any bytes for text. */
+    private void requireSameMeaning(GroupType group) {
+        for (Type column : group.getFields()) {
+            if (!column.isPrimitive()) {
+                requireSameMeaning(column.asGroupType());
+                continue;
+            }
+            LogicalTypeAnnotation logical = column.getLogicalTypeAnnotation();
+            var type = column.getId() == null
+                    ? null
+                    : schema.findType(column.getId().intValue());
+            boolean differs = switch (type) {
+                case Types.TimestampType wanted
+                when logical instanceof TimestampLogicalTypeAnnotation time ->
+                    time.isAdjustedToUTC() != wanted.shouldAdjustToUTC();
+                case Types.StringType _ -> logical == null;
+                case null, default -> false;
+            };
+            checkArgument(!differs, "column %s does not read as %s", column.getName(), type);
+        }
+    }
+
+    private static void requirePresent(GroupType group, Types.StructType struct, PartitionSpec spec) {
+        Map<Integer, Type> stored = group.getFields().stream()
+                .filter(column -> column.getId() != null)
+                .collect(Collectors.toMap(column -> column.getId().intValue(), column -> column));
+        for (NestedField field : struct.fields()) {
+            Type column = stored.get(field.fieldId());
+            if (column == null) {
+                checkArgument(
+                        field.isOptional() || spec.identitySourceIds().contains(field.fieldId()),
+                        "it lacks the required column %s",
+                        field.name());
+            } else if (!column.isPrimitive() && field.type().isStructType()) {
+                requirePresent(column.asGroupType(), field.type().asStructType(), spec);
+            }
+        }
+    }
+
+    private void requireNoNull(ColumnMetrics column) {
+        NestedField field = schema.asStruct().field(column.getFieldId());
+        if (field != null) {
+            checkArgument(
+                    field.isOptional() || column.getNullCount() == 0, "the required column %s has nulls", field.name());
+        }
+    }
+}

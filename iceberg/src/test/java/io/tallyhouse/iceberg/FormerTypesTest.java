@@ -1,0 +1,246 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.data.columns.StoredColumn;
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.Transactions;
+import org.apache.iceberg.parquet.ParquetSchemaUtil;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A file that was written for columns which the table no longer has must not land. */
+class FormerTypesTest {
+    private static final Schema NUMBER = of(Types.IntegerType.get());
+    private static final Schema TEXT = of(Types.StringType.get());
+    private static final NestedField INNER = NestedField.optional(2, "a", Types.IntegerType.get());
+
+    private final Lake lake = new Lake();
+    private TableRef table;
+
+    static Stream<Arguments> replacements() {
+        Schema struct = of(Types.StructType.of(INNER));
+        return Stream.of(
+                Arguments.of(NUMBER, TEXT),
+                Arguments.of(of(Types.LongType.get()), NUMBER),
+                Arguments.of(of(Types.TimestampType.withoutZone()), of(Types.TimestampType.withZone())),
+                Arguments.of(of(Types.DecimalType.of(9, 2)), of(Types.DecimalType.of(9, 3))),
+                Arguments.of(of(Types.BinaryType.get()), TEXT),
+                Arguments.of(NUMBER, struct),
+                Arguments.of(
+                        of(Types.ListType.ofOptional(2, Types.DateType.get())),
+                        of(Types.ListType.ofOptional(2, Types.IntegerType.get()))),
+                Arguments.of(
+                        struct, of(Types.StructType.of(INNER, NestedField.required(3, "b", Types.IntegerType.get())))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("replacements")
+    void anEnginesAppendThatAReplacementOvertookIsRefused(Schema before, Schema after) throws IOException {
+        create(before);
+        append(file(before)).commit();
+        AppendFiles overtaken = append(file(before));
+        replaceWith(after);
+
+        assertThatThrownBy(overtaken::commit).hasMessageContaining("does not fit the table");
+        assertThat(Lake.paths(lake.engine(table).newScan())).hasSize(1);
+    }
+
+    @Test
+    void soIsOneOnATableThatWasEmpty() throws IOException {
+        create(NUMBER);
+        AppendFiles overtaken = append(file(NUMBER));
+        replaceEmptyWith(TEXT);
+
+        assertThatThrownBy(overtaken::commit).hasMessageContaining("code does not read as string");
+    }
+
+    @Test
+    void butNotIfItsColumnsStillRead() throws IOException {
+        create(NUMBER);
+        append(file(NUMBER)).commit();
+        AppendFiles overtaken = append(file(NUMBER));
+        replaceWith(of(Types.LongType.get()));
+
+        overtaken.commit();
+        assertThat(Lake.paths(lake.engine(table).newScan())).hasSize(2);
+    }
+
+    @Test
+    void aNodeThatMissedAReplacementAndItsUndoingStillLooksAtAKnownUpload() throws IOException {
+        create(NUMBER);
+        lake.catalog.tables().layout(table.id(), 0);
+        replaceEmptyWith(TEXT);
+        replaceEmptyWith(NUMBER);
+        assertThat(lake.catalog
+                        .tables()
+                        .cachedLayout(table.id())
+                        .orElseThrow()
+                        .definition()
+                        .getVersion())
+                .isOne();
+
+        assertThatThrownBy(() -> commitKnown(file(TEXT))).hasMessageContaining("code does not read as int");
+        commitKnown(file(NUMBER));
+    }
+
+    @Test
+    void aRestoreThatRetypesAColumnRefusesItsOtherFilesAndHasManifestsRenderedAnew() throws IOException {
+        create(NUMBER);
+        append(file(NUMBER)).commit();
+        replaceWith(TEXT);
+        AppendFiles overtaken = append(file(TEXT));
+        int edition = edition();
+        lake.catalog.commits().restore(table, 1, List.of());
+
+        assertThatThrownBy(overtaken::commit).hasMessageContaining("code does not read as int");
+        assertThat(edition()).isGreaterThan(edition);
+    }
+
+    @Test
+    void aColumnThatARebuildForgotDoesNotComeBackAsAnother() throws IOException {
+        create(NUMBER);
+        Runnable rebuild = lake.memory.groups().saveForRebuild(1);
+        DataFile lost = file(withText("email"));
+        rebuild.run();
+
+        assertThatThrownBy(append(lost)::commit).hasMessageContaining("'email' as field 2");
+        DataFile country = file(withText("country"));
+        assertThatThrownBy(append(lost)::commit).hasMessageContaining("'email' as field 2");
+        append(country).commit();
+    }
+
+    @Test
+    void aStoredFileWithIdsOnSomeColumnsIsStillReadByName() {
+        StoredColumn inner = new StoredColumn("a", null, "INT32", List.of(), 2);
+        StoredColumn outer = new StoredColumn("code", 1, StoredColumn.STRUCT, List.of(inner), 1);
+        StoredColumn root = new StoredColumn("", null, StoredColumn.STRUCT, List.of(outer), 0);
+
+        StoredColumn read = TableColumns.of(of(Types.StructType.of(INNER))).identify(root, "file");
+        assertThat(read.children().getFirst().children().getFirst().id()).isEqualTo(2);
+    }
+
+    private static Schema of(Type type) {
+        return new Schema(NestedField.optional(1, "code", type));
+    }
+
+    private void create(Schema schema) {
+        table = lake.memory.createTable(schema, PartitionSpec.unpartitioned(), Map.of());
+    }
+
+    private int edition() {
+        return Definitions.edition(lake.catalog.tables().describe(table).getDefinition());
+    }
+
+    private Schema withText(String column) {
+        lake.engine(table)
+                .updateSchema()
+                .addColumn(column, Types.StringType.get())
+                .commit();
+        return lake.engine(table).schema();
+    }
+
+    private AppendFiles append(DataFile file) {
+        return lake.engine(table).newAppend().appendFile(file);
+    }
+
+    private void commitKnown(DataFile file) {
+        String path = TablePaths.committable(table.id(), file.location());
+        StoredObject object = lake.store.stat(TablePaths.key(table.id(), path)).orElseThrow();
+        lake.catalog
+                .commits()
+                .commit(
+                        table,
+                        Commit.newBuilder()
+                                .setSchemaId(lake.catalog.tables().head(table).getSchemaId())
+                                .addSnapshots(SnapshotDraft.newBuilder()
+                                        .addAdd(FileEntry.newBuilder()
+                                                .setPath(path)
+                                                .setSizeBytes(object.size())))
+                                .addKnownUploads(KnownUpload.newBuilder()
+                                        .setPath(path)
+                                        .setWriteId(object.writeId())
+                                        .setWrittenAtMs(object.writtenAtMs()))
+                                .build());
+    }
+
+    private void replaceWith(Schema schema) throws IOException {
+        TableOperations operations = EngineOperations.of(lake.engine(table));
+        TableMetadata base = operations.current();
+        Transaction replacement = Transactions.replaceTableTransaction(
+                "t",
+                operations,
+                base.buildReplacement(
+                        schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), base.location(), Map.of()));
+        replacement.newAppend().appendFile(file(replacement.table().schema())).commit();
+        replacement.commitTransaction();
+    }
+
+    private void replaceEmptyWith(Schema schema) {
+        EngineOperations.of(lake.engine(table))
+                .send(
+                        List.of(),
+                        List.of(
+                                new MetadataUpdate.AddSchema(schema),
+                                new MetadataUpdate.SetCurrentSchema(schema.sameSchema(NUMBER) ? 0 : -1),
+                                new MetadataUpdate.SetDefaultPartitionSpec(0),
+                                new MetadataUpdate.SetDefaultSortOrder(0)));
+    }
+
+    /** It is only a footer. */
+    private DataFile file(Schema schema) throws IOException {
+        FileMetaData columns = new FileMetaData(ParquetSchemaUtil.convert(schema, "t"), Map.of(), "test");
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Util.writeFileMetaData(
+                new ParquetMetadataConverter().toParquetMetadata(1, new ParquetMetadata(columns, List.of())), bytes);
+        bytes.write(ByteBuffer.allocate(Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(bytes.size())
+                .array());
+        bytes.write(ParquetFileWriter.MAGIC);
+        String path = "data/" + UUID.randomUUID() + ".parquet";
+        lake.store.put(TablePaths.key(table.id(), path), bytes.toByteArray());
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(TablePaths.uri(table.id(), path))
+                .withFileSizeInBytes(bytes.size())
+                .withRecordCount(1)
+                .build();
+    }
+}

@@ -1,0 +1,26 @@
+# A file of a column's former type landed after a replacement
+
+Two independent testers (models), one on the engines and one on the clients, found it. Spark or the client wrote a file while `code` was a number, `CREATE OR REPLACE TABLE`
+made it a string, and the file was then committed. Every query of the column failed from then on. When the change was from `timestamp` to `timestamptz`, local times were served as UTC with no error.
+A review of the code (by a model) added that a restore across a replacement does the same.
+
+A replacement keeps the field id of each name, whatever its type, and a commit looked only at a file's bounds. Four bytes of an int pass as a string. Spark did get a 409, but answered it by committing the same file again.
+
+| option | verdict |
+|---|---|
+| Have our client send `schema-id` | It would fail whenever ingest adds a column, and does nothing for engines. |
+| Read the schema in the header of an engine's manifest | Not built. An engine may write its manifest after it has refreshed the table. |
+| Refuse every file whose types do not fit, in every table | Not built. The receipt would have to vouch for types, and SQL reads a few stored types that the Java reader does not. |
+| **Compare the footer with the schema, in tables that may have had other types** | Other tables keep their rules. |
+
+`ColumnChecks` took the place of the check for reused names. The history of names notes for good when a change of schema leaves earlier files unreadable, which covers a replacement of an empty table, and the shard sends back a commit from a node that did not know it.
+That guard looked needless at first, since every commit names its schema. But a schema id can come back, and a node that slept through both changes then holds a layout that looks current.
+
+The check asks the Java reader whether it can read the file, and adds what that reader lets pass: another time zone, bytes for text, and a required column that is missing or counts nulls.
+
+Two neighbours were fixed with it. A restore that retyped a column did not raise the edition of the manifests, so later lists could build on bounds of the other type. And a SQL write looked for new required columns only at the top level; it now shares `TypeChanges.canReadFiles`.
+
+Such a table ignores upload receipts, and each of its commits reads the head and every new footer. That cost 2.6 ms of a 9.4 ms commit when it was measured for reused names, and was not measured again.
+Avro and ORC files are not opened, so one of a former type still lands.
+
+`FormerTypesTest` and `RestoredColumnsIT#aFileThatAReplacementOrARestoreOvertookIsRefused` show it.
