@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 class UploadReceiptsTest extends GatewayTestBase {
     private static final String NOT_ISSUED = "add-files[0]: the upload-receipt is not one that this cluster issued";
 
-    private final UploadReceipts receipts = new UploadReceipts(TestGateway.SECRET, _ -> OptionalLong.of(Numbering.NONE));
+    private final UploadReceipts receipts =
+            new UploadReceipts(TestGateway.SECRET, _ -> OptionalLong.of(Numbering.NONE));
     private final Upkeep upkeep = gateway.backend().catalog().upkeep();
 
     @Test
@@ -47,7 +48,8 @@ class UploadReceiptsTest extends GatewayTestBase {
         long own = Numbering.of(
                 gateway.backend().catalog().tables().layout(table.id(), 0).schema());
         StoredObject object = upload("a");
-        Function<OptionalLong, String> numbered = numbering -> file("a", new UploadReceipts(TestGateway.SECRET, _ -> numbering).issue(object));
+        Function<OptionalLong, String> numbered =
+                numbering -> file("a", new UploadReceipts(TestGateway.SECRET, _ -> numbering).issue(object));
         List<String> files = Stream.of(OptionalLong.empty(), OptionalLong.of(own + 1), OptionalLong.of(own))
                 .map(numbered)
                 .toList();

@@ -5,7 +5,11 @@ import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import java.util.function.Predicate;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
 
 /** A column's statistics without what stock writers get wrong. */
 public final class TrustedMetrics {
@@ -18,25 +22,25 @@ public final class TrustedMetrics {
             trusted = trusted.toBuilder().clearLower().clearUpper().build();
         }
         // Iceberg's Java writer does not count a float or double at all where the struct around it is null.
-        long uncounted = file.getRecordCount() - column.getValueCount();
-        if (column.hasValueCount() && uncounted > 0) {
+        if (isUndercounted(file, column)) {
             trusted = trusted.toBuilder().clearValueCount().clearNullCount().build();
         }
         return trusted;
     }
 
     /**
-     * The file as an engine may see it. Engines take floats whose NaNs are not counted for floats with none, and would
+     * The file as an engine may see it. Engines take a column whose nulls or NaNs are not counted for one with none, and would
      * delete the whole file, or give its greatest value, by bounds that leave them out.
      */
-    public static FileEntry withoutBoundsThatHideNans(FileEntry file) {
-        if (file.getColumnsList().stream().noneMatch(TrustedMetrics::hidesNans)) {
+    public static FileEntry withoutMisleadingBounds(FileEntry file, Schema schema) {
+        Predicate<ColumnMetrics> misleads = column -> hidesNans(column) || hidesNulls(file, column, schema);
+        if (file.getColumnsList().stream().noneMatch(misleads)) {
             return file;
         }
         FileEntry.Builder shown = file.toBuilder().clearColumns();
         file.getColumnsList()
                 .forEach(column -> shown.addColumns(
-                        hidesNans(column)
+                        misleads.test(column)
                                 ? column.toBuilder().clearLower().clearUpper().build()
                                 : column));
         return shown.build();
@@ -44,6 +48,17 @@ public final class TrustedMetrics {
 
     private static boolean hidesNans(ColumnMetrics column) {
         return column.getOrder() == BoundOrder.FLOATING_POINT && !column.hasNanCount();
+    }
+
+    private static boolean hidesNulls(FileEntry file, ColumnMetrics column, Schema schema) {
+        NestedField topLevel = schema.asStruct().field(column.getFieldId());
+        return file.getKind() == FileKind.DATA
+                && (topLevel == null || topLevel.isOptional())
+                && (!column.hasNullCount() || isUndercounted(file, column));
+    }
+
+    private static boolean isUndercounted(FileEntry file, ColumnMetrics column) {
+        return column.hasValueCount() && column.getValueCount() < file.getRecordCount();
     }
 
     private static boolean hasSoundBounds(FileEntry file, ColumnMetrics column, Type type) {

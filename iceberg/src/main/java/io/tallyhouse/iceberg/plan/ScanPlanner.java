@@ -222,7 +222,8 @@ public final class ScanPlanner {
         List<PlanPage.Task> tasks = new ArrayList<>();
         for (FileEntry entry : page.getFilesList()) {
             if (entry.getKind() == FileKind.DATA) {
-                DataFile file = FileEntries.toDataFile(table, layout, TrustedMetrics.withoutBoundsThatHideNans(entry));
+                DataFile file = FileEntries.toDataFile(
+                        table, layout, TrustedMetrics.withoutMisleadingBounds(entry, layout.schema()));
                 tasks.add(new PlanPage.Task(
                         wanted.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(wanted),
                         found.of(entry, layout.schema())));

@@ -99,7 +99,7 @@ final class Rendition {
 
     ContentFile<?> file(FileEntry entry) {
         requireExact(entry);
-        List<ColumnMetrics> columns = TrustedMetrics.withoutBoundsThatHideNans(entry).getColumnsList().stream()
+        List<ColumnMetrics> columns = TrustedMetrics.withoutMisleadingBounds(entry, then).getColumnsList().stream()
                 .map(column -> shown(entry, column))
                 .toList();
         ContentFile<?> file = files.of(
@@ -183,18 +183,10 @@ final class Rendition {
         }
         ColumnMetrics trusted = TrustedMetrics.of(entry, column, type);
         // Java's readers compare UUIDs as signed, and so misread even right bounds.
-        if (type.typeId() == TypeID.UUID || wasFloat(column.getFieldId()) || mayHideNulls(entry, trusted)) {
+        if (type.typeId() == TypeID.UUID || wasFloat(column.getFieldId())) {
             return trusted.toBuilder().clearLower().clearUpper().build();
         }
         return Bounds.widened(type, trusted);
-    }
-
-    /** Engines take a missing count for none, and their deletes drop a whole file whose bounds match. */
-    private boolean mayHideNulls(FileEntry entry, ColumnMetrics column) {
-        NestedField topLevel = then.asStruct().field(column.getFieldId());
-        return entry.getKind() == FileKind.DATA
-                && !column.hasNullCount()
-                && (topLevel == null || topLevel.isOptional());
     }
 
     private boolean wasFloat(int fieldId) {
