@@ -15,3 +15,5 @@ refused, as it is in a list of columns.
 **Cost.** `CREATE TABLE AS` binds its query once more. One that selects a collated column must end it with `COLLATE C`.
 
 **Test.** `SqlDialectIT#aLongIntervalKeepsItsLength` and `#aCollationIsNotDroppedInSilence`.
+
+The tester's script wanted the text `PT3000000H`, and gets `P125000D`. That is the same length, and Arrow has no way to hold the first.
