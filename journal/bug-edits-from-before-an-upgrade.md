@@ -13,3 +13,7 @@ snapshots' operations would not do: they may have expired, and nothing tells an 
 **Cost.** One new field in the table's row. A writer that read before the upgrade, and was overtaken by any commit before it, gets 409 once.
 
 **Test.** `ConflictsTest.whatAnEarlierReleaseCommittedMayHaveBeenAnEdit`, which failed before the fix.
+
+The same tester saw `T/files` give the new columns for a snapshot that 0.1.0 had replaced, since that release marked only the replacing
+snapshot. The listing now looks for that mark as a restore does, which costs a listing of an earlier snapshot a few more reads.
+`HistoryRoutesTest.aSnapshotThatTheFirstReleaseReplacedIsListedWithItsOwnColumns` failed before that.

@@ -10,9 +10,9 @@ unknown, which is never a lie, even for a later step of a large commit. Tidying 
 hour. What may differ between replicas still halts, since refusing on one would fork it: a failed read, a row that does not parse, an unknown
 command, or an `Error` such as a full heap. An undo log would have been shorter, but costs a read for each write.
 
-A seeded fuzzer sends commits, pins and restores with awkward numbers and texts, between rounds of cleanup. It found no exception. It does not cover the home shard's or the
+A seeded fuzzer sends commits, pins and restores with awkward numbers and texts, between rounds of cleanup. It found no exception in 600 seeds with the guard switched off. It does not cover the home shard's or the
 query ledger's commands, which have only the guard.
 
 **Cost.** Each write passes through one more sorted map. Not measured.
 
-**Tests.** `ShardMachineTest` for the guard, and `HostileCommandsTest`, which takes `-Dseeds=N` for longer runs.
+**Tests.** `ShardMachineTest` for the guard, which failed with it switched off, and `HostileCommandsTest`, which takes `-Dseeds=N` for longer runs.

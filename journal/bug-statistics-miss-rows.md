@@ -16,4 +16,4 @@ so the route leaves out all UUID bounds, and the null count of a nested float.
 did not measure it. Bounds return with the first walk after the last such file has gone, which takes a removal of rows. One new field in the statistics' row.
 
 **Tests.** `NarrowingTest.boundsAreShownOnlyWhileEveryLiveFileGivesThem`, `FileFormsTest.statisticsLeaveOutTheNullsOfAFloatInAStruct` and the UUID case of
-`FileFormsTest.bothSpellingsOfABoundMeanTheSame`.
+`FileFormsTest.bothSpellingsOfABoundMeanTheSame`. Each failed with the fix taken out.

@@ -7,11 +7,17 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RefRetention;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.SnapshotView;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 class HistoryRoutesTest extends GatewayTestBase {
@@ -66,6 +72,37 @@ class HistoryRoutesTest extends GatewayTestBase {
 
         assertThat(catalog.tables().describe(ref).getDefinition().getView().getRefRetentionMap())
                 .isEmpty();
+    }
+
+    @Test
+    void aSnapshotThatTheFirstReleaseReplacedIsListedWithItsOwnColumns() {
+        table.append("a");
+        TableRef ref = TableRef.byId(table.id());
+        Catalog catalog = gateway.backend().catalog();
+        Definition present = catalog.tables().describe(ref).getDefinition();
+        Schema next = new Schema(1, Types.NestedField.optional(3, "other", Types.StringType.get()));
+        // That release marked the snapshot, and not the definition.
+        catalog.commits()
+                .commit(
+                        ref,
+                        Commit.newBuilder()
+                                .setBaseSnapshotId(1)
+                                .setDefinitionVersion(present.getVersion())
+                                .setDefinitionChange(DefinitionChange.newBuilder()
+                                        .setNext(present.toBuilder()
+                                                .setCurrentSchemaId(1)
+                                                .addSchemaIds(1))
+                                        .addAddedParts(Definitions.part(next)))
+                                .addSnapshots(SnapshotDraft.newBuilder()
+                                        .setOperation(Operation.OVERWRITE)
+                                        .addRemove("a")
+                                        .setView(SnapshotView.newBuilder().setReplacesTable(true)))
+                                .build());
+
+        assertThat(table.get("/files?snapshot-id=1").ok().get("schema").findValuesAsText("name"))
+                .containsExactly("id", "name");
+        assertThat(table.get("/files").ok().get("schema").findValuesAsText("name"))
+                .containsExactly("other");
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConflictsTest {
@@ -56,6 +57,27 @@ final class ConflictsTest {
         table.commitAfterReading(read, draft(Operation.DELETE, List.of(), "e"));
 
         assertRefused(Failure.CONFLICT, "brought back", () -> table.commit(update(read)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REPLACE, 1, false", "OVERWRITE, 1, false", "OVERWRITE, 1, true", "REPLACE, 0, false"})
+    void aDeleteByKeyLosesToACommitThatMovedRowsToAnotherSpec(Operation operation, int specId, boolean byPosition) {
+        long read = table.append(table.data("a"));
+        List<FileEntry> moved = new ArrayList<>(
+                List.of(table.data("moved").toBuilder().setSpecId(specId).build()));
+        if (byPosition) {
+            moved.add(table.positionDeletes("former", 1, "a"));
+        }
+        table.commitAfterReading(read, byPosition ? draft(operation, moved) : draft(operation, moved, "a"));
+        Runnable delete =
+                () -> table.commitAfterReading(read, draft(Operation.DELETE, List.of(table.equalityDeletes("e", 1))));
+
+        if (specId == 0) {
+            delete.run();
+            assertThat(table.paths(3)).containsExactly("e", "moved");
+        } else {
+            assertRefused(Failure.CONFLICT, "another partition spec", delete);
+        }
     }
 
     @Test

@@ -6,19 +6,20 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.Redefinitions;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
-import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.ListedFilePage;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -97,8 +98,9 @@ public record FileListing(Tables tables, Paging paging) {
     }
 
     private TableLayout layoutOf(TableRef table, long snapshotId) {
-        TableLayout now = tables.layout(table.id(), tables.head(table).getDefinitionVersion());
-        return Definitions.isFromBeforeRedefinition(now.definition(), snapshotId)
+        Head head = tables.head(table);
+        TableLayout now = tables.layout(table.id(), head.getDefinitionVersion());
+        return Redefinitions.cameAfter(tables, table.id(), now, snapshotId, head.getSnapshotId())
                 ? asItWas(table.id(), now, snapshotId)
                 : now;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -12,6 +13,7 @@ import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -27,13 +29,17 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * The marker is its column's largest value, so a Parquet file that holds it also has it uncompressed in its footer, and
  * a search of the raw disk finds it.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ErasureIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(1)
@@ -44,6 +50,8 @@ class ErasureIT {
             .with("maintenance.poll-ms", 50);
 
     private static final String MARKER = "zzz-jo@example";
+
+    private static boolean erased;
 
     private final Sql sql = Sql.newTenant(CLUSTER);
 
@@ -83,6 +91,19 @@ class ErasureIT {
                 .untilAsserted(() -> assertThat(placesWithMarker(table)).isEmpty());
         assertThatThrownBy(seen::rows).hasMessageContaining("expired");
         assertThat(sql.rows("SELECT count(*), max(email) FROM t")).containsExactly("[5993,\"cy@example\"]");
+        erased = true;
+    }
+
+    /** The last step of the test above, apart from it so that the known bug does not mark that one as skipped. */
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void norOnTheCatalogsDisk() {
+        assumeTrue(erased);
+        KnownBug.stillFails(
+                "in the catalog's files",
+                () -> assertThat(holdsMarker(CLUSTER.nodes().getFirst().disk().resolve("replicas")))
+                        .as("in the catalog's files")
+                        .isFalse());
     }
 
     private List<String> placesWithMarker(Table table) {

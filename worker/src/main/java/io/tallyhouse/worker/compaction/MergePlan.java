@@ -66,7 +66,7 @@ final class MergePlan {
         return share >= WORTHWHILE_DELETED_SHARE && fitsOneMerge(file, tiers);
     }
 
-    static boolean fitsOneMerge(FileEntry file, Tiers tiers) {
+    private static boolean fitsOneMerge(FileEntry file, Tiers tiers) {
         return file.getSizeBytes() <= LARGEST_INPUT_IN_TARGETS * tiers.targetBytes()
                 && file.getRecordCount() <= LARGEST_INPUT_IN_TARGETS * tiers.targetRows();
     }

@@ -70,9 +70,7 @@ final class PartitionCompaction {
             return Outcome.UNFINISHED;
         }
         PartitionFiles files = lister.list(job, id);
-        List<FileEntry> candidates = job.rewritable(files.data(), files.deletes()).stream()
-                .filter(file -> MergePlan.fitsOneMerge(file, tiers))
-                .toList();
+        List<FileEntry> candidates = job.rewritable(files.data(), files.deletes());
         List<FileEntry> overdue = erasure.overdue(job, candidates, files.deletes());
         // Deletes hold keys too, and nothing may have touched their partition since they went stale.
         return overdue.isEmpty() ? tidyDeletes(job, files, true) : merge(files, tiers.pack(overdue, 1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,6 +211,32 @@ class RowDeletesTest {
         long settled = table.head().getSnapshotId();
         maintainForDays(10);
         assertThat(table.head().getSnapshotId()).isEqualTo(settled);
+    }
+
+    @Test
+    void aDeletedRowLeavesAFileOfManyTimesTheTargetSize() {
+        FileEntry large = table.append(
+                range(0, 25_000).stream().map(id -> table.row(id, noise(id))).toList());
+        table.deleteIds(7);
+        maintainForDays(12);
+
+        assertThat(large.getSizeBytes()).isGreaterThan(8 * 40_000);
+        assertThat(table.head().getTotals().getRecords()).isEqualTo(24_999);
+    }
+
+    @Test
+    void aDeletedRowLeavesAFileThatCannotBeCopiedExactly() {
+        Schema wider = new Schema(
+                TestTable.EVENTS.findField(1), Types.NestedField.optional(9, "unknown", Types.LongType.get()));
+        table.append(table.writer.parquet(wider, List.of(TestTable.record(wider.asStruct(), 7L, 1L))));
+        table.deleteIds(7);
+        maintainForDays(12);
+
+        KnownBug.stillFails(
+                "rows still stored",
+                () -> assertThat(table.head().getTotals().getRecords())
+                        .as("rows still stored")
+                        .isZero());
     }
 
     @Test

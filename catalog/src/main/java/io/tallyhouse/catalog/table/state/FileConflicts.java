@@ -68,6 +68,12 @@ final class FileConflicts {
         if (file.getDataSequenceNumber() < 0 || file.getDataSequenceNumber() > snapshotId) {
             throw Failure.INVALID.because("file '%s' has a sequence number from the future".formatted(file.getPath()));
         }
+        if (file.getKind() == FileKind.EQUALITY_DELETES
+                && !file.getPartition().isEmpty()
+                && Upgrades.isNewCommand(table)
+                && Math.max(table.row.getLastMove(), Upgrades.lastEarlierSnapshot(table)) > readSnapshot) {
+            throw conflict("rows that it deletes may have been rewritten into another partition spec");
+        }
         if (file.getKind() == FileKind.POSITION_DELETES
                 && file.getReferencedPath().isEmpty()) {
             blindlyDeleted.add(

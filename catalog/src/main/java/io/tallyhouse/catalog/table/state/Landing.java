@@ -11,6 +11,7 @@ import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FileTotals;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
@@ -181,6 +182,9 @@ final class Landing {
             if (addition.hasRemovedInStep()) {
                 Entries.remove(table, entry.parse(), firstSnapshot + addition.getRemovedInStep());
             }
+            if (file.getKind() == FileKind.POSITION_DELETES) {
+                noteRowsLeaving(entry.key(), addition.getStep());
+            }
             if (addition.getRevived()) {
                 table.row.setLastUndelete(file.getAddedSnapshot());
             }
@@ -193,6 +197,7 @@ final class Landing {
             StoredEntry young = run.get(removal.getPath());
             if (young != null) {
                 fromTail.add(young.key());
+                noteRowsLeaving(young.key(), removal.getStep());
                 continue;
             }
             Entries.Live live = Objects.requireNonNullElseGet(
@@ -202,11 +207,22 @@ final class Landing {
                 Entries.index(table, fromTail.getLast());
             }
             Entries.remove(table, live, firstSnapshot + removal.getStep());
+            if (live.file().getKind() == FileKind.DATA) {
+                noteRowsLeaving(EntryKeys.of(live.file()), removal.getStep());
+            }
         }
         if (!run.isEmpty()) {
             Runs.make(table, run.values(), firstSnapshot);
         }
         tail.drop(fromTail);
+    }
+
+    /** An equality delete for the entry's partition would miss the rows that go on in a file of another spec. */
+    private void noteRowsLeaving(byte[] entryKey, int step) {
+        if (EntryKeys.isPartitioned(entryKey)
+                && header.getAddedDataSpecsList().stream().anyMatch(spec -> spec != EntryKeys.specId(entryKey))) {
+            table.row.setLastMove(Math.max(table.row.getLastMove(), firstSnapshot + step));
+        }
     }
 
     /** Swaps the pointer. */

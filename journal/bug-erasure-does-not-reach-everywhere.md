@@ -1,0 +1,13 @@
+# Erasure did not reach three places
+
+**Found by** a review of the manual (by a model), which named them as limits.
+
+**Files of over eight times the target size** kept their deleted rows for good. That limit is there to keep ordinary merges short, and erasure had borrowed it. A merge streams,
+and erasure rewrites a file once in a period at most, so it no longer has the limit. Such a turn can outlast its lease, and another worker may then repeat it in vain; this was not measured.
+`RowDeletesTest.aDeletedRowLeavesAFileOfManyTimesTheTargetSize` failed before the fix.
+
+**Files that compaction leaves alone** still keep theirs. A copy of such a file would change or lose the rows that are not deleted, which is worse. No fix was
+tried. `RowDeletesTest.aDeletedRowLeavesAFileThatCannotBeCopiedExactly` is expected to fail.
+
+**The catalog's own files** still keep a value that was a bound, a partition or part of a statement, until the shared log and RocksDB reuse the space. A fix needs both to be rewritten by
+age, and the log's segments are also what a lagging replica catches up from. No fix was tried, for want of time. `ErasureIT.norOnTheCatalogsDisk` is expected to fail.
