@@ -21,6 +21,6 @@ The check asks the Java reader whether it can read the file, and adds what that 
 Two neighbours were fixed with it. A restore that retyped a column did not raise the edition of the manifests, so later lists could build on bounds of the other type. And a SQL write looked for new required columns only at the top level; it now shares `TypeChanges.canReadFiles`.
 
 Such a table ignores upload receipts, and each of its commits reads the head and every new footer. That cost 2.6 ms of a 9.4 ms commit when it was measured for reused names, and was not measured again.
-Avro and ORC files are not opened, so one of a former type still lands.
+Avro and ORC files are not opened, so one of a former type still lands, and `FormerTypesTest#soIsAnOrcFile` is expected to fail. Refusing those formats in such tables for good would stop every honest writer of them.
 
 `FormerTypesTest` and `RestoredColumnsIT#aFileThatAReplacementOrARestoreOvertookIsRefused` show it.

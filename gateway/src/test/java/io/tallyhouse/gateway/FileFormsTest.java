@@ -91,7 +91,7 @@ class FileFormsTest extends GatewayTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"1799164800000000,1799164800000001", "20270105,20270106"})
+    @CsvSource({"1799164800000000,1799164800000000", "20270105,20270106"})
     void soDoesANumberInQuotesThatLooksLikeHex(String lower, String upper) {
         table.commit(table.body("append", table.file("a", bounds("1", "'" + lower + "'", "'" + upper + "'")), ""))
                 .ok();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -90,6 +91,20 @@ class FormerTypesTest {
         replaceEmptyWith(TEXT);
 
         assertThatThrownBy(overtaken::commit).hasMessageContaining("code does not read as string");
+    }
+
+    @Test
+    void soIsAnOrcFile() throws IOException {
+        create(NUMBER);
+        append(file(NUMBER)).commit();
+        AppendFiles overtaken = append(DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(lake.upload(table, "data/numbers.orc"))
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build());
+        replaceWith(TEXT);
+
+        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(overtaken::commit));
     }
 
     @Test
