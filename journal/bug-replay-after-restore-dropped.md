@@ -8,11 +8,14 @@
 
 **Fix.** Taking them out of the ancestry would have spoiled changelogs ([the other restore bug](bug-engine-undoes-restore.md) says how). So they stay, and lose the
 summary keys that name the writer. A restore that goes forward again brings the keys back. That alone was not enough: once the snapshots had expired, the
-remembered marker came back as a stand-in. So a restore also makes the shard forget markers after the restored snapshot, gated on the command's rules.
+remembered marker came back as a stand-in. So a restore also marks the shard's markers as undone, gated on the command's rules.
+
+**What the first fix got wrong,** as a second independent tester (a model) showed. It deleted those markers, so after a restore forward again and expiry the job wrote a batch twice. Each now records
+which restore undid it, and counts again when a snapshot from before that restore comes back. It also took a restore of the empty table, snapshot 0, for no restore.
 
 **What it does not do.** The shard remembers only each writer's last commit. If that is undone and the one before has expired, the writer finds none, as in
 Iceberg's own catalogs.
 
 **Cost.** One more row read for each restore.
 
-**Tests.** `AncestryTest#aStreamingWriterFindsItsLastCommitThatNoRestoreUndid` and `#anUndoneCommitGetsNoStandIn`.
+**Tests.** `AncestryTest#aCommitThatARestoreBroughtBackIsRememberedPastExpiry`, `#aRestoreOfTheEmptyTableUndoesEveryWritersCommits`, `AncestryTest#aStreamingWriterFindsItsLastCommitThatNoRestoreUndid` and `#anUndoneCommitGetsNoStandIn`.

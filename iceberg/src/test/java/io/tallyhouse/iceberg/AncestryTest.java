@@ -2,10 +2,12 @@ package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.DeletedDataFileScanTask;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.IncrementalChangelogScan;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -59,7 +62,8 @@ class AncestryTest {
             restore(1);
         }
 
-        assertThatThrownBy(rewrite::commit).hasMessageContaining("Cannot determine history");
+        assertThatThrownBy(rewrite::commit)
+                .hasMessageContaining(how.equals("commit") ? "brought back" : "Cannot determine history");
         rewriteOf(file).commit();
     }
 
@@ -72,6 +76,101 @@ class AncestryTest {
         restore(2);
 
         assertThatThrownBy(rewrite::commit).hasMessageContaining("Cannot determine history");
+    }
+
+    @Test
+    void aRewriteThatAppliedADeleteCannotLandOnItsFileOnceThatIsRestored() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        RewriteFiles rewrite = rewriteOf(file);
+        lake.commit(table, Operation.REPLACE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
+        restore(1);
+
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("brought back");
+        rewriteOf(file).commit();
+    }
+
+    @Test
+    void aJobThatDropsADanglingDeleteCannotLandOnceItsDataFileIsRestored() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        Table engine = lake.engine(table);
+        RewriteFiles tidying = engine.newRewrite()
+                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
+                .deleteFile(deletes);
+        restore(2);
+
+        KnownBug.stillFails(
+                "the job landed",
+                () -> assertThat(catchThrowable(tidying::commit))
+                        .as("the job landed")
+                        .isNotNull());
+    }
+
+    @Test
+    void anOverwriteThatAppliedADeleteCannotLandAfterACommitTookItBack() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        Table engine = lake.engine(table);
+        OverwriteFiles update = engine.newOverwrite()
+                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
+                .validateNoConflictingData()
+                .validateNoConflictingDeletes()
+                .deleteFile(file)
+                .addFile(lake.dataFile(table, 0));
+        lake.commit(table, Operation.DELETE, List.of(), List.of(deletes));
+
+        KnownBug.stillFails(
+                "the job landed",
+                () -> assertThat(catchThrowable(update::commit))
+                        .as("the job landed")
+                        .isNotNull());
+    }
+
+    @Test
+    void aWindowOfTimeKeepsItsChangesAfterARestoreOverADelete() {
+        DataFile file = lake.append(table, 0);
+        lake.append(table, 1);
+        long second = lake.engine(table).currentSnapshot().timestampMillis();
+        deleteFrom(file);
+        restore(1);
+
+        KnownBug.stillFails(
+                "the window's first snapshot",
+                () -> assertThat(SnapshotUtil.oldestAncestorAfter(lake.engine(table), second)
+                                .snapshotId())
+                        .as("the window's first snapshot")
+                        .isEqualTo(2));
+    }
+
+    @Test
+    void removingAFileWithItsDeletesKeepsTheHistoryWhole() {
+        DataFile file = lake.append(table, 0);
+        lake.append(table, 1);
+        DeleteFile deletes = deleteFrom(file);
+        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
+
+        assertThat(SnapshotUtil.currentAncestorIds(lake.engine(table))).containsExactly(4L, 3L, 2L, 1L);
+    }
+
+    @Test
+    void aRestoreOfTheEmptyTableUndoesEveryWritersCommits() {
+        writeEpoch("job", 0);
+        restore(0);
+
+        assertThat(lastEpoch("job")).isEmpty();
+    }
+
+    @Test
+    void aCommitThatARestoreBroughtBackIsRememberedPastExpiry() {
+        lake.append(table, 0);
+        writeEpoch("job", 1);
+        restore(1);
+        restore(2);
+        expireAll();
+
+        assertThat(lastEpoch("job")).contains("1");
     }
 
     @Test
@@ -194,6 +293,7 @@ class AncestryTest {
         Table engine = lake.engine(table);
         return engine.newRewrite()
                 .validateFromSnapshot(engine.currentSnapshot().snapshotId())
+                .dataSequenceNumber(engine.currentSnapshot().sequenceNumber())
                 .deleteFile(file)
                 .addFile(lake.dataFile(table, 0));
     }

@@ -15,6 +15,7 @@ import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
@@ -112,7 +113,7 @@ final class Restore {
                 .addAllKeys(keys)
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.OVERWRITE)
-                        .putSummary("restored-snapshot-id", Long.toString(restored.getId())))
+                        .putSummary(Summaries.RESTORED_ID, Long.toString(restored.getId())))
                 .build();
     }
 

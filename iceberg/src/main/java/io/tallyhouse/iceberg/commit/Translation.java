@@ -12,6 +12,8 @@ import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -91,6 +93,7 @@ final class Translation {
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
+            commit.getSnapshotsList().forEach(this::requireNoRowsBroughtBack);
         }
         if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());
@@ -109,6 +112,24 @@ final class Translation {
     /** An engine sends a merge or an upsert that matched no row as an append. A stream's rows do not depend on the table. */
     private static boolean mayBeUpsert(SnapshotDraft draft) {
         return draft.getOperation() == Operation.APPEND && draft.getWriterId().isEmpty();
+    }
+
+    /** A rewrite's files carry the sequence number that it read at, which is all that a rebased commit tells of that. */
+    private void requireNoRowsBroughtBack(SnapshotDraft draft) {
+        if (draft.getOperation() != Operation.REPLACE) {
+            return;
+        }
+        long read = draft.getAddList().stream()
+                .filter(file -> file.getKind() == FileKind.DATA && file.getDataSequenceNumber() != 0)
+                .mapToLong(FileEntry::getDataSequenceNumber)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        if (listing.line().reversed().stream()
+                .takeWhile(later -> later.id() > read)
+                .anyMatch(later -> later.lineage().bringsBackRows())) {
+            throw Failure.CONFLICT.because(
+                    "rows were brought back after snapshot %d, which the rewrite read".formatted(read));
+        }
     }
 
     private Optional<DefinitionEdit> editDefinition(DefinitionChange.Builder change, NewSnapshots snapshots) {

@@ -27,8 +27,8 @@ final class Ancestry {
             ListedSnapshot shown = snapshot;
             if (snapshot.id() > undoneAbove) {
                 shown = snapshot.undone();
-            } else if (lineage.restoredId() != 0) {
-                undoneAbove = lineage.restoredId();
+            } else {
+                undoneAbove = lineage.restoredId().orElse(undoneAbove);
             }
             boolean isAncestor = snapshot.id() == nextAncestor;
             Long parent = shownIds.get(lineage.parentId());

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.iceberg.SnapshotSummary;
 
 /** A snapshot's summary as Iceberg spells it. */
@@ -12,11 +13,11 @@ public final class Summaries {
 
     private Summaries() {}
 
-    /** The snapshot that this one restored, or zero. An engine's summary may be a copy of another's, and says nothing. */
-    public static long restoredId(Snapshot snapshot) {
+    /** The snapshot that this one restored. An engine's summary may be a copy of another's, and says nothing. */
+    public static OptionalLong restoredId(Snapshot snapshot) {
         Long id = Longs.tryParse(snapshot.getSummaryOrDefault(RESTORED_ID, ""));
         boolean isRestore = snapshot.getAlias() == 0 && snapshot.getOperation() == Operation.OVERWRITE;
-        return isRestore && id != null && id > 0 && id < snapshot.getId() ? id : 0;
+        return isRestore && id != null && id >= 0 && id < snapshot.getId() ? OptionalLong.of(id) : OptionalLong.empty();
     }
 
     public static String operation(Snapshot snapshot) {

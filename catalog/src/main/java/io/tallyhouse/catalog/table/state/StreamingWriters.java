@@ -14,29 +14,32 @@ final class StreamingWriters {
     private StreamingWriters() {}
 
     static List<Snapshot> markers(TableView table) {
-        return stored(table).stream().map(WriterMarkers.Marker::getSnapshot).toList();
+        return stored(table).stream()
+                .filter(marker -> marker.getUndoneBy() == 0)
+                .map(WriterMarkers.Marker::getSnapshot)
+                .toList();
     }
 
     /** @param writerId empty unless a streaming writer made the snapshot */
     static void afterSnapshot(TableEdit table, String writerId, Snapshot snapshot) {
-        long restoredId = Summaries.restoredId(snapshot);
-        if (restoredId != 0 && table.policy.getRules() >= 2) {
-            forgetAfter(table, restoredId);
+        if (table.policy.getRules() >= 2) {
+            Summaries.restoredId(snapshot).ifPresent(restoredId -> restore(table, restoredId, snapshot.getId()));
         }
         if (!writerId.isEmpty()) {
             mark(table, writerId, snapshot);
         }
     }
 
-    private static void forgetAfter(TableEdit table, long snapshotId) {
-        List<WriterMarkers.Marker> markers = stored(table);
-        List<WriterMarkers.Marker> kept = markers.stream()
-                .filter(marker -> marker.getSnapshot().getId() <= snapshotId)
-                .toList();
-        if (kept.size() < markers.size()) {
-            table.put(
-                    table.key(RowKind.WRITERS),
-                    WriterMarkers.newBuilder().addAllMarkers(kept).build());
+    /** Only the commits that counted at the restored snapshot count again. */
+    private static void restore(TableEdit table, long restoredId, long restoreId) {
+        WriterMarkers.Builder markers = WriterMarkers.newBuilder().addAllMarkers(stored(table));
+        for (WriterMarkers.Marker.Builder marker : markers.getMarkersBuilderList()) {
+            long undoneBy = marker.getUndoneBy() == 0 ? restoreId : marker.getUndoneBy();
+            boolean counted = marker.getSnapshot().getId() <= restoredId && restoredId < undoneBy;
+            marker.setUndoneBy(counted ? 0 : undoneBy);
+        }
+        if (markers.getMarkersCount() > 0) {
+            table.put(table.key(RowKind.WRITERS), markers.build());
         }
     }
 
