@@ -15,13 +15,14 @@ import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
 import io.tallyhouse.query.service.Queries;
 import io.tallyhouse.query.service.QuerySettings;
-import io.tallyhouse.transport.PemTls;
+import io.tallyhouse.transport.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /** The parts of SQL that are clients of this node's own HTTP port: Flight SQL, and on a worker the engine. */
 final class NodeQueries implements AutoCloseable {
@@ -34,11 +35,7 @@ final class NodeQueries implements AutoCloseable {
     NodeQueries(NodeConfig config, Gateway.Security security, InstantSource clock) throws IOException {
         this.config = config;
         this.security = security;
-        this.self = Tallyhouse.connect(
-                List.of(config.self().url()),
-                Timeouts.DEFAULT,
-                Trust.of(config.tlsSources().flatMap(PemTls.Sources::authority)),
-                clock);
+        this.self = Tallyhouse.connect(List.of(config.self().url()), Timeouts.DEFAULT, trust(security.tls()), clock);
         Optional<InetSocketAddress> address = config.flightListenAddress();
         this.flight = address.isPresent()
                 ? Optional.of(new FlightPort(
@@ -47,6 +44,12 @@ final class NodeQueries implements AutoCloseable {
                         security.tls()::http2Context,
                         config.settings().get(QuerySettings.FLIGHT_CONNECTIONS)))
                 : Optional.empty();
+    }
+
+    private static SSLContext trust(Tls tls) {
+        return tls.authorities().isPresent()
+                ? Trust.following(() -> tls.authorities().orElseThrow())
+                : Trust.standard();
     }
 
     /** Call it once the HTTP port is open. */

@@ -73,6 +73,11 @@ public final class PemTls implements Tls {
     }
 
     @Override
+    public Optional<byte[]> authorities() {
+        return sources.authority().map(_ -> contexts.files().getLast().toByteArray());
+    }
+
+    @Override
     public void secureClient(Channel accepted) {
         accepted.pipeline().addFirst(contexts.server().newHandler(accepted.alloc(), handshakes));
     }

@@ -28,6 +28,11 @@ public interface Tls {
         return Optional.empty();
     }
 
+    /** The PEM text of the authorities in use, unless they are the JDK's. It changes when their file does. */
+    default Optional<byte[]> authorities() {
+        return Optional.empty();
+    }
+
     /** The handshake's arithmetic runs off the network thread, so a flood of new connections delays no request. */
     void secureClient(Channel accepted);
 
