@@ -208,7 +208,7 @@ final class World {
     private String planTask() {
         return Base64.getUrlEncoder()
                 .encodeToString(PlanTask.newBuilder()
-                        .setFormatVersion(1)
+                        .setFormatVersion(2)
                         .setTableUuid(table.uuid().toString())
                         .setSnapshotId(2)
                         .setFilterJson("true")
