@@ -637,7 +637,15 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/SnapshotChoice'}
+            schema:
+              type: object
+              description: At most one of snapshot-id, timestamp-ms and tag
+              additionalProperties: false
+              properties:
+                snapshot-id: {type: integer}
+                timestamp-ms: {type: integer}
+                tag: {type: string}
+                keep-existing: {type: boolean, description: Answer 409 if the tag keeps another snapshot}
       responses:
         '200':
           description: The tag

@@ -74,7 +74,9 @@ final class Exchange {
         }
         checkSize((long) body.size() + added);
         body.append(content);
-        long treeBytes = route.work() == Work.FILE ? 0 : body.treeBytesOfLast(added);
+        // Files and events are streamed, and their rows are counted where they are made.
+        boolean isStreamed = route.work() == Work.FILE || route.work() == Work.INGEST;
+        long treeBytes = isStreamed ? 0 : body.treeBytesOfLast(added);
         // A stranger's is never parsed as JSON. So the strangers that a node admits cannot fill their shared part.
         charge(route.audience() == Audience.ANYONE ? added : (long) added * BODY_WEIGHT + treeBytes);
     }

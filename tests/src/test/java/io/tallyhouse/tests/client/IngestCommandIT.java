@@ -231,6 +231,17 @@ class IngestCommandIT {
                 .hasMessageContaining("surrogate");
     }
 
+    @Test
+    void aPostUnderTheSizeLimitMayHaveAnyNumberOfCells() {
+        String emptyLines = (",".repeat(1023) + "\n").repeat(12 << 10);
+
+        assertThat(tenant.events(NAME)
+                        .with("create", "true")
+                        .post("at,n\n2027-01-05,1\n" + emptyLines)
+                        .rows())
+                .isOne();
+    }
+
     private Path duck(String query) throws SQLException {
         Path file = files.resolve("duck.parquet");
         try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");

@@ -33,7 +33,9 @@ class OperatorIT {
             }
             load.awaitCommits(10);
             assertThat(run("status").out()).containsPattern("root +- .* down").contains("3 of 3 shards healthy");
-            assertThat(run("shards 4 --timeout 4").exitCode()).isEqualTo(4);
+            // It is 5 unless every attempt was answered, since one that still waits for the root may yet be applied.
+            assertThat(run("shards 4 --timeout 4").exitCode()).isIn(4, 5);
+            assertThat(cluster.admin().cluster().shards()).hasSize(3);
 
             // node2 is held meanwhile, or it and node3 might record that node1 is out, and then need nobody's word.
             TestNode rebooted = cluster.node("node3");
