@@ -302,7 +302,7 @@ paths:
       - $ref: '#/components/parameters/table'
     get:
       tags: [iceberg]
-      summary: Get S3 credentials that read and write the table's location for an hour
+      summary: Get S3 credentials for the table's location, for up to an hour; they write unless the caller's role is read
       parameters:
         - $ref: '#/components/parameters/expected-uuid'
       responses:
@@ -1437,7 +1437,9 @@ components:
       schema: {type: string}
   responses:
     Error:
-      description: 500 means that the outcome is unknown. Any other status means that this attempt changed nothing.
+      description: >-
+        500 means that the outcome is unknown. Any other status means that this attempt changed nothing. A 400 or 409 to
+        a keyed request also settles every other copy of the same bytes.
       headers: {Retry-After: {description: Seconds to wait after a 429, schema: {type: integer}}}
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   parameters:
@@ -1860,7 +1862,7 @@ components:
         next-page-token: {type: string}
     Files:
       type: object
-      description: The schema is the table's current one.
+      description: The schema is the table's current one, or the snapshot's own if the columns have been replaced since.
       required: [snapshot-id, schema, partition-specs, data-files, delete-files]
       additionalProperties: false
       properties:
