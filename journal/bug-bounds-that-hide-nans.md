@@ -17,6 +17,7 @@ for `score > 0`, which it does not match.
 
 **Cost.** Engines cannot prune by a float column in files from SQL or PyIceberg, or in posted files that were kept on their checksums, until
 compaction rewrites them. DuckDB omits the bounds of a row group with a NaN, so SQL's files could claim a count of 0; that is not relied on. The first
-load of each table after the upgrade renders all its manifests. Neither was measured.
+load of each table after the upgrade renders all its manifests. Neither was timed. In `test_pyiceberg_bounds.py`, a filter on an unpartitioned float now plans all three
+files, where it planned one.
 
 **Tests.** `UncountedNansTest`, `FilterTest#keepsAFileWhoseStatisticsAreFaulty`, and `PostedFilesIT#aFileWithoutChecksumsIsDecodedBeforeItIsBelieved`.

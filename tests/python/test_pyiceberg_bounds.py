@@ -49,7 +49,9 @@ def test_filters_a_widened_column(
 
     append(table, 2, values[2])
     assert ids_in(table, row_filter=f"v > {values[0]}") == [1, 2]
-    assert len(list(table.scan(row_filter=f"v = {values[1]}").plan_files())) == 1
+    # PyIceberg counts no NaNs, so it is shown no bounds for its own files' floats.
+    planned = len(values) if wide == DoubleType() and not partitioned else 1
+    assert len(list(table.scan(row_filter=f"v = {values[1]}").plan_files())) == planned
     assert ids_in(table, row_filter=f"v = {values[1]}", snapshot_id=before) == [1]
     assert ids_in(stale, row_filter=f"v = {values[1]}") == [1]
 
