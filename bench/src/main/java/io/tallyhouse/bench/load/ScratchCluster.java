@@ -64,10 +64,15 @@ public final class ScratchCluster implements AutoCloseable {
                 .toList();
         started.forEach(ProcessHandle::destroyForcibly);
         started.forEach(child -> child.onExit().join());
-        try (LocalCluster _ = nodes) {
-            if (Files.exists(directory)) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try {
+            // Closing them reads their configuration.
+            if (nodes != null) {
+                nodes.close();
             }
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         }
