@@ -7,6 +7,7 @@ import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.data.columns.NewFileIds;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.parquet.NewFileTypes;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -70,12 +71,24 @@ record ColumnChecks(Tables tables, ObjectStore store) {
         IntStream.range(0, files.size())
                 .filter(index -> Footers.hasTableColumns(files.get(index).getFile()))
                 .boxed()
-                .gather(Gatherers.mapConcurrent(
-                        FOOTERS_AT_ONCE, index -> Map.entry(index, Footers.schema(store, objects.get(index)))))
+                .gather(Gatherers.mapConcurrent(FOOTERS_AT_ONCE, index -> Map.entry(index, footer(objects.get(index)))))
                 .forEachOrdered(found -> found.getValue().ifPresent(footer -> {
                     FileEntry.Builder file = files.get(found.getKey()).getFileBuilder();
                     rules.get().check(footer, file, TablePaths.uri(table, file.getPath()));
                 }));
+    }
+
+    private Optional<Footers.Stored> footer(StoredObject object) {
+        try {
+            return Footers.schema(store, object);
+        } catch (RequestException failed) {
+            throw failed.failure() == Failure.NOT_FOUND
+                    ? Failure.INVALID.because(
+                            "file '%s%s' is missing: it has just been deleted from the store"
+                                    .formatted(TableId.BUCKET_URI, object.key()),
+                            failed)
+                    : failed;
+        }
     }
 
     private static boolean isDoubtful(Definition definition) {
