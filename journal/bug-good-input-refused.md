@@ -18,6 +18,8 @@ before any row was made.
 Raising every reader's heap was rejected, because a few hostile files could then take several times the node's memory.
 
 **Cost.** A file that no reader survives starts two processes. A post of several lots is parsed once more, and makes a file for each lot and partition.
+The CSV of 20 MiB, with 10 million cells and `create=true`, took 36 s in one run on a loaded machine with heaps of 1 GB. It is parsed five times on that
+path, and the first reproduction of the bug, which waits 15 s, gave up on it.
 
 **Tests.** `PostedFilesIT#duckDbsLargestPagesAreRead`, `TextTest#aPostWhoseRowsDoNotFitInMemoryTogetherLandsWhole`,
 `IngestCommandIT#aPostUnderTheSizeLimitMayHaveAnyNumberOfCells`, `IngestCommandIT#partitionByIsAnOptionLikeTheOthers` and `NewColumnsTest#aNewTableIsPartitionedByTheDayOfItsEvents`. The last row has no test.
