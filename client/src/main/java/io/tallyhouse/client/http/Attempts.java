@@ -51,6 +51,8 @@ final class Attempts {
     private long nextSendNanos;
     private boolean anEndedOneMayHaveApplied;
     private String trouble = "";
+    /** A refusal that says nothing of the other attempts. It is the answer once none of them can have been applied. */
+    private @Nullable RequestException unsettled;
 
     Attempts(Nodes nodes, HttpClient http, List<URI> urls, Exchange exchange, Timeouts timeouts) {
         this.nodes = nodes;
@@ -129,10 +131,22 @@ final class Attempts {
         if (anEndedOneMayHaveApplied && exchange.resend() == Resend.NEVER) {
             throw giveUp(trouble);
         }
-        if (answer.attempt() == latest) {
+        if (unsettled != null) {
+            awaitOpenAttempts(unsettled);
+        } else if (answer.attempt() == latest) {
             backOff(reply);
         }
         return null;
+    }
+
+    private void awaitOpenAttempts(RequestException refusal) {
+        if (anEndedOneMayHaveApplied) {
+            throw giveUp("a resend was refused: " + refusal.getMessage());
+        }
+        if (open.isEmpty()) {
+            throw refusal;
+        }
+        nextSendNanos = totalNanos;
     }
 
     private void judgeError(URI failed, Throwable error) {
@@ -153,10 +167,12 @@ final class Attempts {
         switch (refusal.failure()) {
             case UNAVAILABLE -> {}
             case UNKNOWN -> anEndedOneMayHaveApplied = true;
-            default ->
-                throw !isInDoubt() || exchange.resend().isSettledBy(refusal.failure())
-                        ? refusal
-                        : giveUp("a resend was refused: " + trouble);
+            default -> {
+                if (exchange.resend().isSettledBy(refusal.failure())) {
+                    throw refusal;
+                }
+                unsettled = refusal;
+            }
         }
     }
 

@@ -84,6 +84,17 @@ class RestTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"NO_SUCH_TABLE,NO_SUCH_TABLE", "UNAVAILABLE,NO_SUCH_TABLE", "UNKNOWN,UNKNOWN"})
+    void aRefusalWaitsForTheAnswerToASlowAttempt(Failure late, Failure reported) throws IOException {
+        assertFails(refusedWhileAwaiting(refuse(late)), Resend.WITH_KEY, reported);
+    }
+
+    @Test
+    void aSlowSuccessCountsAfterItsResendWasRefused() throws IOException {
+        assertThat(post(refusedWhileAwaiting(OK), Resend.WITH_KEY)).isEqualTo(7);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "UNAVAILABLE,UNKNOWN",
         "EXPIRED,UNKNOWN",
@@ -205,6 +216,21 @@ class RestTest {
     void namesCannotChangeARoute() {
         assertThat(Route.ROOT.to("a/b?c", "é +").with("filter", "x&y=#"))
                 .hasToString("/a%2Fb%3Fc/%C3%A9%20%2B?filter=x%26y%3D%23");
+    }
+
+    /** The first attempt is answered only after a later one has been refused. */
+    private Rest refusedWhileAwaiting(HttpHandler late) throws IOException {
+        CountDownLatch refused = new CountDownLatch(1);
+        ScriptedNode node = node(
+                exchange -> {
+                    await().during(Duration.ofMillis(200)).until(() -> refused.getCount() == 0);
+                    late.handle(exchange);
+                },
+                exchange -> {
+                    refuse(Failure.NO_SUCH_TABLE).handle(exchange);
+                    refused.countDown();
+                });
+        return rest(new Timeouts(Duration.ofMillis(100), NEVER_SILENT), node);
     }
 
     private static long post(Rest rest, Resend resend) {
