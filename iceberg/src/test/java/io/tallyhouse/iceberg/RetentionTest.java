@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Streams;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,12 +14,17 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdateParser;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
     private static final String CHECKPOINT = "flink.max-committed-checkpoint-id";
@@ -51,6 +57,43 @@ class RetentionTest {
         assertThat(Lake.paths(engine.newScan().useRef("audit"))).hasSize(2);
         engine.manageSnapshots().removeTag("audit").commit();
         assertThat(engine.snapshots()).extracting(Snapshot::snapshotId).containsExactly(4L, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "replacement", "empty replacement"})
+    void aWriteThatSaysNothingOfRetentionKeepsThatOfMain(String write) {
+        lake.append(table, 1);
+        Table engine = lake.engine(table);
+        engine.manageSnapshots()
+                .setMinSnapshotsToKeep("main", 50)
+                .setMaxSnapshotAgeMs("main", 9_000_000)
+                .commit();
+        List<MetadataUpdate> updates = new ArrayList<>();
+        if (write.contains("replacement")) {
+            updates.add(new MetadataUpdate.RemoveSnapshotRef("main"));
+        }
+        if (!write.contains("empty")) {
+            Snapshot next =
+                    engine.newAppend().appendFile(lake.dataFile(table, 2)).apply();
+            updates.add(new MetadataUpdate.AddSnapshot(next));
+            updates.add(mainWithoutRetention(next));
+        }
+
+        EngineOperations.of(engine).send(List.of(), updates);
+
+        engine.refresh();
+        assertThat(engine.currentSnapshot().sequenceNumber()).isEqualTo(2);
+        assertThat(engine.refs().get("main"))
+                .extracting(SnapshotRef::minSnapshotsToKeep, SnapshotRef::maxSnapshotAgeMs)
+                .containsExactly(50, 9_000_000L);
+
+        EngineOperations.of(engine).send(List.of(), List.of(mainWithoutRetention(engine.currentSnapshot())));
+        assertThat(lake.engine(table).refs().get("main").minSnapshotsToKeep()).isNull();
+    }
+
+    private static MetadataUpdate mainWithoutRetention(Snapshot snapshot) {
+        return MetadataUpdateParser.fromJson("""
+                {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}""".formatted(snapshot.snapshotId()));
     }
 
     @Test

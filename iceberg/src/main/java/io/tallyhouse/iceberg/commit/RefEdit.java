@@ -85,10 +85,12 @@ record RefEdit(Listing listing, CommitRequest request, NewSnapshots snapshots) {
         setRetention(definition, ref.name(), retention.build());
     }
 
-    private static void setRetention(Definition.Builder definition, String name, RefRetention retention) {
+    /** A write does not clear retention: PyIceberg moves "main" without repeating it, and a replacement removes "main". */
+    private void setRetention(Definition.Builder definition, String name, RefRetention retention) {
+        boolean isWrittenTo = name.equals(SnapshotRef.MAIN_BRANCH) && !snapshots.isEmpty();
         if (!retention.equals(RefRetention.getDefaultInstance())) {
             definition.getViewBuilder().putRefRetention(name, retention);
-        } else if (definition.getView().containsRefRetention(name)) {
+        } else if (!isWrittenTo && definition.getView().containsRefRetention(name)) {
             definition.getViewBuilder().removeRefRetention(name);
         }
     }
