@@ -25,6 +25,8 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal is true of every copy of its request, and stays true. */
 class RefusalsTest extends GatewayTestBase {
@@ -66,11 +68,14 @@ class RefusalsTest extends GatewayTestBase {
         commit("k", rebuilt.replace("4,5", "5,4")).refused(400, "different request");
     }
 
-    @Test
-    void aCommitThatLandedBeforeTheUpgradeGetsItsFirstAnswer() {
-        String body = table.body("append", "", "");
+    @ParameterizedTest
+    @ValueSource(strings = {"would land", "has a stale schema-id", "names a dropped table"})
+    void aCommitThatLandedBeforeTheUpgradeGetsItsFirstAnswer(String resend) {
+        int schemaId = resend.contains("schema-id") ? 7 : 0;
+        String body = table.body("append", "", ",'schema-id':" + schemaId);
         // How 0.2.0 spelled this body for its hash.
-        String spelled = "{10\"table-uuid36\"%s9\"operation6\"append9\"add-files[]}".formatted(table.id());
+        String spelled = "{10\"table-uuid36\"%s9\"operation6\"append9\"add-files[]9\"schema-id%d,}"
+                .formatted(table.id(), schemaId);
         RequestKey.Builder key = RequestKey.newBuilder()
                 .setKey("k")
                 .setFingerprint(Hashing.farmHashFingerprint64()
@@ -85,6 +90,9 @@ class RefusalsTest extends GatewayTestBase {
                                 .addSnapshots(SnapshotDraft.getDefaultInstance())
                                 .addKeys(key)
                                 .build());
+        if (resend.contains("dropped")) {
+            acme.caller.delete(table.path());
+        }
 
         assertThat(commit("k", body).snapshotId()).isOne();
     }

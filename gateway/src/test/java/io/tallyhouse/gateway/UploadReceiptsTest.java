@@ -157,6 +157,25 @@ class UploadReceiptsTest extends GatewayTestBase {
     }
 
     @Test
+    void aCommitWhoseReceiptIsCorrectedOrLeftOutMayKeepItsKey() {
+        String a = file("a", receipts.issue(upload("a")));
+        send("first", file("a", "damaged"), "").refused(400, NOT_ISSUED);
+        send("second", file("b", receipts.issue(upload("a"))), "").refused(400, NOT_ISSUED);
+
+        assertThat(send("first", a, "").snapshotId()).isEqualTo(1);
+        assertThat(send("second", table.file("b", ""), "").snapshotId()).isEqualTo(2);
+    }
+
+    @Test
+    void anyOtherRefusalHoldsWithOrWithoutReceipts() {
+        String onFirst = ",'base-snapshot-id':1";
+        send("key", table.file("a", ""), onFirst).refused(409, "based on snapshot 1");
+        table.append("b");
+
+        send("key", file("a", receipts.issue(upload("a"))), onFirst).refused(409, "use a new key");
+    }
+
+    @Test
     void aLargeCommitIsToldFromOneThatDiffersOnlyInItsFirstFile() {
         List<String> names = IntStream.range(0, 400).mapToObj(Integer::toString).toList();
         String with = names.stream()

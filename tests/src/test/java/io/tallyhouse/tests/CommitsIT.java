@@ -22,7 +22,6 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -146,8 +145,7 @@ class CommitsIT {
                 .build()));
 
         assertThatThrownBy(() -> table.commit(wrongSize)).hasMessageContaining("upload-receipt gives a size");
-        assertThatThrownBy(() -> table.commit(wrongSize.withKey(UUID.randomUUID())))
-                .hasMessageContaining("has a size");
+        assertThatThrownBy(() -> table.commit(wrongSize)).hasMessageContaining("has a size");
         assertThat(table.commit(Commit.append(List.of(file)))).isEqualTo(1);
     }
 

@@ -42,7 +42,18 @@ final class CommitJson {
             "summary",
             HEX_BOUNDS);
 
+    /** The cause of a refusal that the same commit would not get with other receipts. */
+    private static final class BadReceipt extends Exception {
+        BadReceipt() {
+            super(null, null, false, false);
+        }
+    }
+
     private CommitJson() {}
+
+    static boolean isOfReceipt(RequestException refusal) {
+        return refusal.getCause() instanceof BadReceipt;
+    }
 
     static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys, UploadReceipts receipts) {
         body.allowing(FIELDS);
@@ -68,9 +79,13 @@ final class CommitJson {
             FileEntry entry;
             try {
                 entry = entry(file, table, layout, hasHexBounds);
+            } catch (RequestException refusal) {
+                throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
+            }
+            try {
                 knownUpload(file, table, entry, receipts, numbering).ifPresent(commit::addKnownUploads);
             } catch (RequestException refusal) {
-                throw refusal.failure().because("add-files[" + snapshot.getAddCount() + "]: " + refusal.getMessage());
+                throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal), new BadReceipt());
             }
             if (entry.getDataSequenceNumber() != 0 && snapshot.getOperation() != Operation.REPLACE) {
                 throw Failure.INVALID.because("only a replace may give its files a data-sequence-number");
@@ -83,6 +98,10 @@ final class CommitJson {
         body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
         body.optionalCount(UNEDITED).ifPresent(commit::setUneditedSince);
         return commit.build();
+    }
+
+    private static String ofFile(int index, RequestException refusal) {
+        return "add-files[" + index + "]: " + refusal.getMessage();
     }
 
     private static FileEntry entry(Fields file, TableId table, TableLayout layout, boolean hasHexBounds) {

@@ -15,6 +15,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableName;
@@ -67,10 +68,19 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
     }
 
     private CommitResult settle(Posted posted, RequestException refusal) {
-        Optional<CommitResult> earlier =
-                refusal.failure() == Failure.INVALID ? answerBeforeUpgrade(posted) : Optional.empty();
-        return earlier.orElseGet(
-                () -> backend.catalog().commits().firstAnswerOrRefuse(posted.table(), posted.keys(), refusal));
+        Commits commits = backend.catalog().commits();
+        try {
+            // Receipts are not in the fingerprint, so keeping this refusal would shut out the corrected commit too.
+            return CommitJson.isOfReceipt(refusal)
+                    ? commits.firstAnswer(posted.table().id(), posted.keys()).orElseThrow(() -> refusal)
+                    : commits.firstAnswerOrRefuse(posted.table(), posted.keys(), refusal);
+        } catch (RequestException settled) {
+            // Whatever the refusal was, a key from before the upgrade looks like that of a different request.
+            if (settled.failure() != Failure.INVALID) {
+                throw settled;
+            }
+            return answerBeforeUpgrade(posted).orElseThrow(() -> settled);
+        }
     }
 
     private Optional<CommitResult> answerBeforeUpgrade(Posted posted) {
