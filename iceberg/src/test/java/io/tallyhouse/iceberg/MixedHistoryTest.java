@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -188,6 +189,13 @@ class MixedHistoryTest {
         assertThat(start.sequenceNumber()).isEqualTo(from);
         assertThat(Lake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(start.snapshotId())))
                 .containsExactlyInAnyOrderElementsOf(appended);
+
+        Set<Long> ancestors = Set.copyOf(SnapshotUtil.currentAncestorIds(engine));
+        assertThat(listed)
+                .filteredOn(snapshot -> !ancestors.contains(snapshot.snapshotId()))
+                .allSatisfy(undone -> assertThatThrownBy(() -> Lake.paths(
+                                engine.newIncrementalAppendScan().fromSnapshotExclusive(undone.snapshotId())))
+                        .hasMessageContaining("not a parent ancestor"));
     }
 
     private static Map<String, Long> read(Table engine, Snapshot snapshot) {

@@ -104,10 +104,9 @@ class SqlGuardsIT extends SqlTest {
                     "sql.memory-bytes",
                     () -> tight.run(tenant, "SELECT len(list(range)) FROM range(1000000000)"));
             // DuckDB does not count the memory of these lists, so without the kernel only the watch stops them.
-            assertFails(
-                    TOO_LARGE,
-                    "needs more memory than",
-                    () -> unconfined.run(tenant, "SELECT sum(len(range(range, 200000))) FROM range(100000)"));
+            String uncounted = "SELECT sum(len(range(range, 200000))) FROM range(100000)";
+            assertFails(TOO_LARGE, "sql.memory-bytes", () -> tight.run(tenant, uncounted));
+            assertFails(TOO_LARGE, "needs more memory than", () -> unconfined.run(tenant, uncounted));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, noise + " ORDER BY 1"));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, "CREATE TABLE t AS " + noise));
             assertFails(
