@@ -17,7 +17,7 @@ counts as a change. The commit is then a compare-and-swap on the head that was c
 A replacement with no snapshot says nothing of what it loaded, and has read no rows. It takes effect at its commit.
 
 ## The cost
-A replacement of a busy table needs a gap between commits. SQL's `CREATE OR REPLACE TABLE` proposes its files again until it finds one. An overtaken replacement reads the later snapshots' rows.
+An engine's replacement of a busy table needs a gap between commits. So did SQL's `CREATE OR REPLACE TABLE`, which then [starved](bug-sql-replacement-starves.md). An overtaken replacement reads the later snapshots' rows.
 Speed was not measured.
 
 ## The test

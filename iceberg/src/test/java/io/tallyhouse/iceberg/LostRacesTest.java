@@ -10,14 +10,24 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TableRef;
 import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.Transactions;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.junit.jupiter.api.Test;
 
@@ -40,15 +50,59 @@ class LostRacesTest {
         assertThat(lake.engine(table).properties()).containsEntry("owner", "ann");
     }
 
+    @Test
+    void aReplacementThatDiscardsLaterRowsLandsBesideAWriterThatNeverRests() {
+        lake.append(table, 0);
+        DataFile wanted = lake.dataFile(table, 1);
+        CommitRequest replacement = replacementBy(wanted, true);
+
+        overtakenUnlessPaused(() -> lake.append(table, 2)).committer().commit(table, replacement);
+
+        DataFile later = lake.append(table, 3);
+        assertThat(Lake.paths(lake.engine(table).newScan()))
+                .containsExactlyInAnyOrder(wanted.location(), later.location());
+    }
+
+    @Test
+    void anyOtherReplacementThatADeleteOvertookIsRefused() {
+        DataFile deleted = lake.append(table, 0);
+        CommitRequest replacement = replacementBy(lake.dataFile(table, 1), false);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(deleted));
+
+        assertThatThrownBy(() -> lake.node.committer().commit(table, replacement))
+                .hasMessageContaining("rows were committed");
+    }
+
+    private CommitRequest replacementBy(DataFile file, boolean discardsLaterRows) {
+        TableOperations engine = EngineOperations.of(lake.engine(table));
+        TableMetadata emptied =
+                TableMetadata.buildFrom(engine.current()).removeRef("main").build();
+        Transaction replace = Transactions.replaceTableTransaction("t", engine, emptied);
+        replace.newFastAppend()
+                .appendFile(file)
+                .set(Summaries.DISCARDS_LATER_ROWS, Boolean.toString(discardsLaterRows))
+                .commit();
+        List<MetadataUpdate> updates =
+                ((BaseTransaction) replace).currentMetadata().changes();
+        return CommitRequest.of(new UpdateTableRequest(List.of(), updates), Optional.empty());
+    }
+
     private IcebergService alwaysOvertaken() {
-        Catalog real = lake.catalog;
         AtomicInteger races = new AtomicInteger();
+        return overtakenUnlessPaused(() -> lake.engine(table)
+                .updateProperties()
+                .set("race", "" + races.incrementAndGet())
+                .commit());
+    }
+
+    private IcebergService overtakenUnlessPaused(Runnable rival) {
+        Catalog real = lake.catalog;
+        AtomicBoolean isPaused = new AtomicBoolean();
         Commits commits = Reflection.newProxy(Commits.class, (_, method, arguments) -> {
-            if (method.getName().equals("commit")) {
-                lake.engine(table)
-                        .updateProperties()
-                        .set("race", "" + races.incrementAndGet())
-                        .commit();
+            if (method.getName().equals("pauseWriters")) {
+                isPaused.set(((Duration) arguments[1]).isPositive());
+            } else if (method.getName().equals("commit") && !isPaused.get()) {
+                rival.run();
             }
             try {
                 return method.invoke(real.commits(), arguments);

@@ -24,6 +24,7 @@ import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.catalog.WriterPause;
 import io.tallyhouse.model.store.StoredObject;
 import java.time.Duration;
 import java.util.List;
@@ -98,7 +99,14 @@ final class Committer implements Commits {
     @Override
     public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
         return firstAnswer(table.id(), keys)
-                .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit).run(table, snapshotId, keys));
+                .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit)
+                        .run(table, snapshotId, keys, new WriterPause(pause -> pauseWriters(table.id(), pause))));
+    }
+
+    @Override
+    public Head pauseWriters(TableId table, Duration duration) {
+        return shards.execute(command(target(table)).setPauseWritersMs(duration.toMillis()))
+                .getHead();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.table;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.catalog.table.proto.TableCommand;
@@ -19,6 +18,7 @@ import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.catalog.WriterPause;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,11 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** Commits the difference between the head and an earlier snapshot. If writers keep overtaking it, it pauses them. */
 final class Restore {
-    private static final int ATTEMPTS_BEFORE_PAUSING = 2;
     private static final int MAX_ATTEMPTS = 10;
-    /** Also how long writers may be kept out if this node dies. */
-    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
-
     private static final Duration LEASE = Duration.ofMinutes(30);
 
     private final ShardClient shards;
@@ -49,18 +45,11 @@ final class Restore {
         this.othersCommit = othersCommit;
     }
 
-    CommitResult run(TableRef table, long snapshotId, List<RequestKey> keys) {
+    CommitResult run(TableRef table, long snapshotId, List<RequestKey> keys, WriterPause pause) {
         Pin pinned = pins.pin(table, OptionalLong.of(snapshotId), Comparators.min(LEASE, pins.longestLife()));
-        long pin = pinned.getNumber();
-        boolean pausing = false;
-        try {
-            Stopwatch lastAttempt = Stopwatch.createStarted();
+        try (pause) {
             for (int attempt = 1; ; attempt++) {
-                pausing = attempt > ATTEMPTS_BEFORE_PAUSING;
-                Duration pause = Comparators.min(
-                        LONGEST_PAUSE, lastAttempt.elapsed().multipliedBy(2).plusSeconds(1));
-                lastAttempt.reset().start();
-                Head now = pausing ? pauseWriters(table, pause) : tables.head(table);
+                Head now = pause.beforeAttempt().orElseGet(() -> tables.head(table));
                 try {
                     return attempt(table, pinned, now, keys);
                 } catch (RequestException refused) {
@@ -74,10 +63,7 @@ final class Restore {
                 }
             }
         } finally {
-            if (pausing) {
-                endEarly(() -> pauseWriters(table, Duration.ZERO));
-            }
-            endEarly(() -> pins.release(table.id(), pin));
+            release(table, pinned);
         }
     }
 
@@ -117,19 +103,12 @@ final class Restore {
                 .build();
     }
 
-    /** Returns the head. A duration of zero lets the writers go on. */
-    private Head pauseWriters(TableRef table, Duration pause) {
-        return shards.execute(
-                        ShardClient.command(ShardClient.target(table.id())).setPauseWritersMs(pause.toMillis()))
-                .getHead();
-    }
-
-    private static void endEarly(Runnable lease) {
+    private void release(TableRef table, Pin pinned) {
         try {
-            lease.run();
+            pins.release(table.id(), pinned.getNumber());
         } catch (RequestException failed) {
             // The lease ends by itself, and this must not hide the commit's outcome.
-            LoggerFactory.getLogger(Restore.class).debug("could not end a restore's pin or pause", failed);
+            LoggerFactory.getLogger(Restore.class).debug("could not end a restore's pin", failed);
         }
     }
 }

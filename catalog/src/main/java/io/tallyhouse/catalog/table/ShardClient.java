@@ -144,7 +144,7 @@ final class ShardClient {
     /** Each try is a log entry, so they grow further apart. */
     private static void waitOutPause(int tries) {
         if (tries > PAUSED_TRIES) {
-            throw Failure.UNAVAILABLE.because("the table is being restored");
+            throw Failure.UNAVAILABLE.because("the table is being restored or replaced");
         }
         LockSupport.parkNanos(PAUSED_WAIT.multipliedBy(tries).toNanos());
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +89,15 @@ public record CommitRequest(List<UpdateRequirement> requirements, List<MetadataU
         boolean removesMain = updates(RemoveSnapshotRef.class).stream()
                 .anyMatch(ref -> ref.name().equals(SnapshotRef.MAIN_BRANCH));
         return !createsTable() && !assertsMain() && (removesMain || setsWholeDefinition());
+    }
+
+    /** A replacement that asks to discard even the rows that its sender has not seen. */
+    boolean discardsLaterRows() {
+        return replacesAnyHead()
+                && updates(AddSnapshot.class).stream()
+                        .map(added -> added.snapshot().summary())
+                        .anyMatch(summary ->
+                                summary != null && "true".equals(summary.get(Summaries.DISCARDS_LATER_ROWS)));
     }
 
     boolean requires(Class<? extends UpdateRequirement> type) {

@@ -30,7 +30,7 @@ final class NewSnapshots {
     private final boolean removesMain;
     private final boolean isBlind;
 
-    /** How many commits that changed no row overtook a create-or-replace. Its sequence numbers all rise by that much. */
+    /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
     private final long overtakenBy;
 
     /** @param isBlind it is a {@link BlindAppend}, which gets its parent, number and schema when it lands */
@@ -61,6 +61,7 @@ final class NewSnapshots {
                         0, listing.lastSequenceNumber() + 1 - added.getFirst().sequenceNumber())
                 : 0;
         if (overtakenBy > 0
+                && !request.discardsLaterRows()
                 && new LaterSnapshots(tables, listing)
                         .mayHaveChangedRows(added.getFirst().sequenceNumber() - 1)) {
             throw Failure.CONFLICT.because(

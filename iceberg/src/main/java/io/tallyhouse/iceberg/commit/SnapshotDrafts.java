@@ -15,10 +15,10 @@ import java.util.Set;
 
 /** Takes from an engine's snapshot all but its files. Its timestamp is dropped, since its clock is not to be trusted. */
 final class SnapshotDrafts {
-    /** Summary keys that the catalog computes, or that count manifests which we do not keep. */
+    /** Summary keys that the catalog computes, that count manifests which we do not keep, or that only steer the commit. */
     private static final Set<String> DROPPED_KEYS = Sets.union(
             Summaries.of(Snapshot.getDefaultInstance()).keySet(),
-            Set.of("manifests-created", "manifests-kept", "manifests-replaced"));
+            Set.of("manifests-created", "manifests-kept", "manifests-replaced", Summaries.DISCARDS_LATER_ROWS));
 
     private SnapshotDrafts() {}
 

@@ -17,6 +17,7 @@ import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.model.catalog.WriterPause;
 import io.tallyhouse.model.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
@@ -61,8 +62,8 @@ public final class TableCommitter {
     }
 
     public Applied commit(TableRef table, CommitRequest request) {
-        try {
-            return land(table, request);
+        try (WriterPause pause = new WriterPause(duration -> catalog.commits().pauseWriters(table.id(), duration))) {
+            return land(table, request, pause);
         } catch (RequestException refusal) {
             // A client that is refused deletes the files of its commit.
             TableRef meant = table.orMeant(request.tableUuid());
@@ -75,13 +76,16 @@ public final class TableCommitter {
         return catalog.commits().firstAnswer(table, request.keys()).isPresent();
     }
 
-    private Applied land(TableRef table, CommitRequest request) {
+    private Applied land(TableRef table, CommitRequest request, WriterPause pause) {
         // The shard checks the head and the definition that a snapshot was prepared for, so they may be a guess.
         TableDescription now = holds.of(table.id())
                 .filter(held -> request.addsSnapshotOn(SnapshotIds.shown(
                         held.getHead().getSnapshotId(), held.getHead().getAlias())))
                 .orElseGet(() -> catalog.tables().describe(table));
         for (int attempt = 1; ; attempt++) {
+            if (request.discardsLaterRows() && pause.beforeAttempt().isPresent()) {
+                now = catalog.tables().describe(table);
+            }
             boolean isProposed = false;
             try (ImportMemory.Share share = memory.new Share(table.id().tenant())) {
                 Listing head = listings.of(table.id(), now);

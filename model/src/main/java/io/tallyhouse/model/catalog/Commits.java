@@ -37,6 +37,12 @@ public interface Commits {
     /** Makes a new snapshot that holds the files of a readable one. */
     CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys);
 
+    /**
+     * Makes new snapshots wait, but for restores and replacements of the table. A duration of zero lets them go on.
+     * Returns the head.
+     */
+    Head pauseWriters(TableId table, Duration duration);
+
     /** Of two drafts for one snapshot and name the first wins. Returns the winner; a loser's objects are collected. */
     Rendering recordRendering(TableId table, RenderingDraft draft);
 

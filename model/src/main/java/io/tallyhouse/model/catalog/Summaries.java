@@ -11,6 +11,9 @@ import org.apache.iceberg.SnapshotSummary;
 public final class Summaries {
     public static final String RESTORED_ID = "restored-snapshot-id";
 
+    /** With {@code true}, a create-or-replace lands over the rows that were committed while it was being written. */
+    public static final String DISCARDS_LATER_ROWS = "tallyhouse.discards-later-rows";
+
     private Summaries() {}
 
     /** The snapshot that this one restored. An engine's summary may be a copy of another's, and says nothing. */

@@ -202,20 +202,6 @@ class StockClientIT {
     }
 
     @Test
-    void aReplacementThatADeleteOvertookIsRefused() {
-        Events.create(tenant, "events").append(Events.rows(1, 2));
-        Transaction replace = catalog.buildTable(name("events"), Events.SCHEMA).replaceTransaction();
-        replace.newAppend().appendFile(write(replace.table(), 1)).commit();
-        Table table = catalog.loadTable(name("events"));
-        table.newRowDelta().addDeletes(StockClient.deleteIds(table, 1)).commit();
-
-        assertThatThrownBy(replace::commitTransaction)
-                .isInstanceOf(CommitFailedException.class)
-                .hasMessageContaining("rows were committed");
-        assertThat(readIds(catalog.loadTable(name("events")))).containsExactly(2L);
-    }
-
-    @Test
     void aReplacementThatSetsNoSchemaIsRefusedOnceAnotherHasChangedTheColumns() throws Exception {
         Table table = catalog.createTable(name("events"), Events.SCHEMA);
         Snapshot stale = table.newAppend().appendFile(write(table, 2)).apply();

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
@@ -165,6 +166,24 @@ class SqlConflictsIT extends SqlTest {
         KnownBug.stillFails(
                 "it started over",
                 () -> assertThat(startedOver).as("it started over").isFalse());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE TABLE t AS SELECT 1 AS k", "CREATE TABLE t (k INTEGER)"})
+    void newRowsDoNotStopAReplacementThatChangesTheColumnsAndDoesNotReadItsTable(String create) {
+        run(create);
+        TestEngine.Query replace = engine.query(tenant, "CREATE OR REPLACE TABLE t AS SELECT 5 AS k, 7 AS n");
+        AtomicInteger commits = new AtomicInteger();
+        replace.beforeCommit = () -> {
+            run("INSERT INTO t VALUES (2)");
+            commits.incrementAndGet();
+            replace.beforeCommit = commits::incrementAndGet;
+        };
+
+        replace.finish();
+
+        assertThat(commits).hasValue(1);
+        assertRows("FROM t", "5|7");
     }
 
     @Test

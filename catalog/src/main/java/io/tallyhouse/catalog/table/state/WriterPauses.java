@@ -4,8 +4,8 @@ import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.model.catalog.Head;
 
 /**
- * Holds a busy table's head still for a restore. It only helps the restore win: that still compares and swaps the head,
- * so a pause may lapse at any time.
+ * Holds a busy table's head still for a restore or a replacement. It only helps that win: it still compares and swaps
+ * the head, so a pause may lapse at any time.
  */
 final class WriterPauses {
     private WriterPauses() {}
@@ -24,8 +24,14 @@ final class WriterPauses {
     static void check(TableView table, CommitHeader header) {
         if (table.now.logTimeMs() < table.row.getPausedUntilMs()
                 && header.getCommit().getSnapshotsCount() > 0
-                && !header.getRestore()) {
+                && !passes(table, header)) {
             throw TryAgain.afterPause();
         }
+    }
+
+    private static boolean passes(TableView table, CommitHeader header) {
+        return header.getRestore()
+                || (table.policy.getRules() >= 2
+                        && header.getCommit().getSnapshots(0).getView().getReplacesTable());
     }
 }

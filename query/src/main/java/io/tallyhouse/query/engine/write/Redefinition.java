@@ -4,6 +4,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.columns.TypeChanges;
+import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import java.io.IOException;
@@ -103,12 +104,13 @@ public final class Redefinition {
     /**
      * Call it once.
      *
-     * @param onlyOverBase whether any commit that lands first makes this one fail, and not only one that changes rows
+     * @param onlyOverBase whether a commit that lands first makes this one fail. If not, its rows are replaced too
      */
     public Change.Builder commit(List<DataFile> files, boolean onlyOverBase) {
         AppendFiles append = draft.table().newFastAppend();
         files.forEach(append::appendFile);
-        append.commit();
+        append.set(Summaries.DISCARDS_LATER_ROWS, Boolean.toString(!onlyOverBase))
+                .commit();
         upload(draft.current().currentSnapshot());
         List<MetadataUpdate> updates = new ArrayList<>(draft.current().changes());
         if (creates) {
