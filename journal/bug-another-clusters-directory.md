@@ -25,7 +25,7 @@ These details took the thought:
   node that serves.
 - A directory of an earlier release has no id, and may be a stranger's. A node that has a map therefore takes none without an id from a
   peer. A replica ignores rows of an earlier release that share no member's incarnation with its own. Such a stranger is not made to exit, and
-  its store is not told from our own old one.
+  its store is [not always told](bug-another-stores-disk-served.md) from our own old one.
 - A directory that has an id never founds a cluster.
 
 **Founding again by mistake.** Nodes with empty disks now listen for 2 s before they found a cluster. A running member dials them within that

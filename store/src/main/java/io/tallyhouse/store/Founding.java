@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import com.google.common.collect.Maps;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Report;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,14 @@ record Founding(String self, DiskState state, Placement placement, Map<String, R
         ids.put(self, state.getBlankId());
         ids.values().removeIf(id -> id == 0);
         return ids.keySet().containsAll(placement.members()) ? Optional.of(ids) : Optional.empty();
+    }
+
+    /** Two lists of one founding may differ, but they share a disk. A disk that joined later has no list. */
+    static boolean areOfTwoStores(DiskState own, Report theirs) {
+        return own.getFoundersCount() > 0
+                && theirs.getFoundersCount() > 0
+                && Collections.disjoint(
+                        own.getFoundersMap().values(), theirs.getFoundersMap().values());
     }
 
     /** Whether nothing so far shows that the store has been founded. */

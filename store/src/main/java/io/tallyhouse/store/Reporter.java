@@ -54,6 +54,7 @@ final class Reporter {
                 .setStanding(RollCall.standingOf(state))
                 .setBadDisk(health.isBad())
                 .setBlankId(state.getBlankId())
+                .putAllFounders(state.getFoundersMap())
                 .setCursor(state.getCursorsOrDefault(caller, 0))
                 .addAllAbsent(absent)
                 .setWaiting(recovery.waiting().isPresent())
@@ -69,9 +70,6 @@ final class Reporter {
         }
         if (state.getRecovering()) {
             report.addAllExaminedBy(examinedBy);
-        }
-        if (standing == Standing.LOST) {
-            report.putAllFounders(state.getFoundersMap());
         }
         return Response.newBuilder()
                 .setReport(report)

@@ -14,10 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps asking the partners how they stand, and remembers their answers. It never waits for one. */
 final class RollCall {
     static final Duration PAUSE = Duration.ofMillis(100);
+    private static final Logger LOG = LoggerFactory.getLogger(RollCall.class);
     /** A call that hangs, as one to a machine without power does, is not waited for any longer. */
     private static final long REPEAT_NANOS = 1_000_000_000;
     /** How long an answer stands for the node that gave it. */
@@ -40,6 +43,7 @@ final class RollCall {
         boolean wasCurrent;
         long currentNanos = askedNanos;
         boolean absent;
+        boolean stranger;
         long heardWakingNanos;
         long currentWakingNanos;
 
@@ -182,6 +186,14 @@ final class RollCall {
         if (partner == null || (partner.answer != null && partner.answer.askedNanos() - answer.askedNanos() > 0)) {
             return;
         }
+        if (Founding.areOfTwoStores(answer.own(), answer.report())) {
+            if (!partner.stranger) {
+                LOG.error("The disks of this node and of {} are of two different stores, so it counts as silent", node);
+            }
+            partner.stranger = true;
+            return;
+        }
+        partner.stranger = false;
         partner.answer = answer;
         partner.heardWakingNanos = waking.at(answer.heardNanos());
         Standing standing = answer.report().getStanding();

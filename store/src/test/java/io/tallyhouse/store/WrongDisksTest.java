@@ -1,0 +1,92 @@
+package io.tallyhouse.store;
+
+import static io.tallyhouse.store.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disks that name no cluster: empty ones, and those of an earlier release. */
+class WrongDisksTest extends ThreeNodeTest {
+    private static final String SERVING = "whether the disk serves";
+
+    @Test
+    void aStoreThatHasLostEveryDiskDoesNotStartAgainEmpty() throws IOException {
+        putMany("a", "ours/", 1);
+        for (String node : cluster.holders) {
+            cluster.powerOff(node);
+            cluster.wipe(node);
+        }
+        cluster.holders.forEach(cluster::start);
+
+        boolean serving = servesInTheEnd("a");
+        KnownBug.stillFails(SERVING, () -> assertThat(serving).as(SERVING).isFalse());
+    }
+
+    @Test
+    void theDiskOfAnotherStoreNeverServesAndCostsTheOthersNothing(@TempDir Path elsewhere) throws IOException {
+        List<StoredObject> ours = putMany("a", "ours/", 5);
+        cluster.awaitRepaired();
+        startAOnTheDiskOfAnotherStore(elsewhere);
+
+        assertThat(servesInTheEnd("a")).as(SERVING).isFalse();
+
+        cluster.awaitPact("b", "c");
+        cluster.powerOff("b");
+        cluster.start("b");
+        cluster.awaitCaughtUp("b");
+        cluster.powerOff("a");
+        cluster.wipe("a");
+        cluster.start("a");
+        cluster.awaitRepaired();
+        assertThat(cluster.via("a").list("", "", 100)).isEqualTo(ours);
+        assertThat(cluster.metric("a", "store.objects")).isEqualTo(ours.size());
+    }
+
+    /** Only the disks that a store was founded on record its founders. */
+    @Test
+    void norDoesOneThatJoinedItsStoreLater(@TempDir Path elsewhere) throws IOException {
+        putMany("a", "ours/", 5);
+        cluster.powerOff("a");
+        try (TestCluster other = new TestCluster(elsewhere, 3).startAll()) {
+            other.put("a", "theirs", contentOf("theirs"));
+            other.powerOff("a");
+            other.wipe("a");
+            other.start("a");
+            other.awaitCaughtUp("a");
+            other.powerOff("a");
+            cluster.restore("a", other.backUp("a"));
+        }
+        cluster.start("a");
+
+        boolean serving = servesInTheEnd("a");
+        KnownBug.stillFails(SERVING, () -> assertThat(serving).as(SERVING).isFalse());
+    }
+
+    /** Its cursors are past the ends of our feeds. */
+    private void startAOnTheDiskOfAnotherStore(Path elsewhere) throws IOException {
+        cluster.powerOff("a");
+        try (TestCluster other = new TestCluster(elsewhere, 3).startAll()) {
+            for (int number = 0; number < 30; number++) {
+                other.put("a", "theirs/" + number, contentOf("theirs"));
+            }
+            other.awaitRepaired();
+            other.powerOff("a");
+            cluster.restore("a", other.backUp("a"));
+        }
+        cluster.start("a");
+    }
+
+    private boolean servesInTheEnd(String node) {
+        StoreService store = cluster.service(node);
+        eventually(() -> assertThat(store.isCaughtUp() || !store.stoppages().isEmpty())
+                .as("it serves, or says why not")
+                .isTrue());
+        return store.isCaughtUp();
+    }
+}
