@@ -9,8 +9,6 @@
 **Fix.** The shared log keeps one spare segment of 32 MiB ready. A start with under 8 MiB free deletes it, and it is made again once the disk has room. On the same image the node then served a table's head, and took
 a commit once space was freed. The first two tries of that check failed because `mkfs.ext4 -d` had made the spare sparse, so a copy of a directory may lack this room. So does a disk on which another program takes every freed block.
 
-**Still open.** RocksDB's own retry after a full disk waits on the wall clock ([wall-clock-waits.md](wall-clock-waits.md)).
-
 **Cost.** None while the disk has room.
 
 **Test.** `FullDiskTest#nodesThatStartWithNoFreeByteServeReads`.

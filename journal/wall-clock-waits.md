@@ -54,7 +54,7 @@ We read every timed wait in its source.
 | The timer for periodic tasks | A step only delays the flush of its text log. Closing wakes it. |
 | The deletion of files at a set rate, and waiting for compactions with a timeout | We use neither. |
 | A slowed write | It also ends when compactions catch up. |
-| The retry, every 5 s, after a write found the disk full | Left as it is: the binding has no other way to resume. It needs a step backwards while the disk of the store's index has no free byte, past its reserve. Closing wakes it. |
+| The retry, every 5 s, after a write found the disk full | The binding has no other way to resume, but closing wakes it, and [we now open the database anew](bug-full-disk-retry-waited-on-the-clock.md). |
 
 ## Showing a stuck flush
 

@@ -16,6 +16,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.cluster.wire.ClusterCall;
 import io.tallyhouse.cluster.wire.StoredMap;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.Stoppage;
@@ -321,6 +322,23 @@ class ClusterServiceTest {
 
         assertThat(clusters.get("n1").map().nodes()).hasSize(3);
         assertThat(clusters.get("n1").identity()).isEqualTo(clusters.get("n2").identity());
+    }
+
+    @Test
+    void anEmptyNodeFoundsNoOtherClusterWhileTheMembersThatItsConfigurationLeavesOutAreDown() throws Exception {
+        shards = 1;
+        start("n1", "n2", "n3");
+        ClusterIdentity real = clusters.get("n1").identity();
+        stop("n1", "n2", "n3");
+        MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
+        configured = Nodes.numbered(1, 7000);
+        start("n1");
+
+        KnownBug.stillFails(
+                "the node's cluster",
+                () -> assertThat(clusters.get("n1").identity())
+                        .as("the node's cluster")
+                        .isEqualTo(real));
     }
 
     @Test

@@ -3,15 +3,19 @@ package io.tallyhouse.replication;
 import static io.tallyhouse.replication.TestCluster.GROUP;
 import static io.tallyhouse.replication.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.Stoppage.Cause;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +155,22 @@ class TwoStruckTest {
         cluster.start("a");
         assertThat(cluster.countOn("a")).isEqualTo(20 + Ledger.JUMP);
         assertThat(a.files()).anyMatch(file -> file.toString().contains("rows.damaged"));
+    }
+
+    /** B has every command, and its disk is proven current. */
+    @Test
+    void twoNodesGoOnThoughTheThirdDiedBeforeOneOfThemWasReadmitted() throws IOException {
+        killAndPutOut(c);
+        cluster.fill("a", 1);
+        a.crash();
+        cluster.start("c");
+
+        KnownBug.stillFails(
+                "the group's answer",
+                () -> await("the group's answer")
+                        .atMost(Duration.ofSeconds(5))
+                        .ignoreExceptionsInstanceOf(RequestException.class)
+                        .until(() -> Futures.await(b.groups().query(GROUP, ByteString.EMPTY)), _ -> true));
     }
 
     /** The first node is out by the time that it is back, and the second is stopped before it votes again. */

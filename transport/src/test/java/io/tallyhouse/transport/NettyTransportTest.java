@@ -1,7 +1,9 @@
 package io.tallyhouse.transport;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,16 +12,21 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -188,6 +195,32 @@ class NettyTransportTest extends TransportContract {
     }
 
     @Test
+    void aCallThatWasChangedOnTheWayIsNotDelivered() throws IOException {
+        List<String> heard = new CopyOnWriteArrayList<>();
+        try (NettyTransport c = new NettyTransport("c", loopback(0), SECRET);
+                NettyTransport d = new NettyTransport("d", loopback(0), SECRET);
+                ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            d.onCall(Service.QUERY, (from, request) -> {
+                heard.add(request.toStringUtf8());
+                return ECHO.handle(from, request);
+            });
+            Thread.startVirtualThread(() -> catchThrowable(() -> relayChanging(relay, d.port(), "keep it", "drop it")));
+            c.setPeers(Map.of("d", "127.0.0.1:" + relay.getLocalPort()));
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .until(() -> c.call("d", Service.QUERY, PING, PATIENCE).join(), PING::equals);
+
+            c.call("d", Service.QUERY, ByteString.copyFromUtf8("keep it"), PATIENCE)
+                    .exceptionally(_ -> ByteString.EMPTY)
+                    .join();
+        }
+
+        KnownBug.stillFails(
+                "the calls that arrived",
+                () -> assertThat(heard).as("the calls that arrived").doesNotContain("drop it"));
+    }
+
+    @Test
     void bytesWaitingForAStuckPeerAreBounded() {
         CountDownLatch stuck = new CountDownLatch(1);
         b.onCall(Service.QUERY, (_, _) -> {
@@ -208,6 +241,30 @@ class NettyTransportTest extends TransportContract {
         assertThatThrownBy(
                         () -> new NettyTransport("c", loopback(running.get("a").port()), SECRET))
                 .hasMessageContaining("cannot listen on");
+    }
+
+    /** Passes on whole frames, so that the text is never split between two reads. */
+    private static void relayChanging(ServerSocket relay, int port, String text, String changed) throws IOException {
+        while (true) {
+            Socket dialler = relay.accept();
+            Thread.startVirtualThread(() -> catchThrowable(() -> {
+                try (dialler;
+                        Socket listener = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                    Thread.startVirtualThread(() ->
+                            catchThrowable(() -> listener.getInputStream().transferTo(dialler.getOutputStream())));
+                    DataInputStream in = new DataInputStream(dialler.getInputStream());
+                    DataOutputStream out = new DataOutputStream(listener.getOutputStream());
+                    while (true) {
+                        int length = in.readInt();
+                        byte[] rest = in.readNBytes(Frame.HEADER_BYTES - Integer.BYTES + length);
+                        out.writeInt(length);
+                        out.write(new String(rest, ISO_8859_1)
+                                .replace(text, changed)
+                                .getBytes(ISO_8859_1));
+                    }
+                }
+            }));
+        }
     }
 
     private static void assertUnavailable(CompletableFuture<ByteString> reply) {

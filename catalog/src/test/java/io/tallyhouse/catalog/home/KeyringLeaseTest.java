@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,6 +75,18 @@ class KeyringLeaseTest {
         monotonicMs.addAndGet(20_000 * monotonicRate);
 
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirm(OLD));
+    }
+
+    /** The S3 port asks this of the lease for every read, whether or not a pin holds the file. */
+    @Test
+    void aPinnedQueryKeepsItsAccessWhileTheHomeShardHasNoLeader() {
+        lease.confirm(OLD);
+        home = () -> {
+            throw Failure.UNAVAILABLE.because("no leader");
+        };
+        pass(60_000);
+
+        KnownBug.stillFails("cannot check the credential for now", () -> lease.confirm(OLD));
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableName;
 import java.time.Duration;
@@ -84,6 +85,38 @@ final class ReviewTest {
         }
         assertThat(tenants.create("new", "secret").tenant().id())
                 .isGreaterThan(late.getLast().tenant().id());
+    }
+
+    @Test
+    void aDropThatAnIntactHomeSawOutlivesTheRebuildOfTheTablesShard() {
+        int number = 0;
+        TableId table = cluster.create("t0");
+        while (table.shard() == cluster.tenant.homeShard()) {
+            table = cluster.create("t" + ++number);
+        }
+        String dropped = "t" + number;
+        Runnable rebuild = cluster.groups.saveForRebuild(table.shard());
+        cluster.drop(dropped);
+        rebuildAndReview(List.of(rebuild));
+
+        KnownBug.stillFails(
+                "the dropped table",
+                () -> assertThat(cluster.find(dropped)).as("the dropped table").isEmpty());
+    }
+
+    /** A clock that is behind the copy's last write counts as standing at that write. */
+    @Test
+    void twoRebuildsFromOneCopyIssueDifferentIdsThoughTheClockShowsNoTimeSinceIt() {
+        MemoryHome lone = new MemoryHome(1);
+        Runnable rebuild = lone.groups.saveForRebuild(1);
+        rebuild.run();
+        TableId lost = lone.create("lost");
+        rebuild.run();
+        TableId next = lone.create("next");
+
+        KnownBug.stillFails(
+                "the new table's id",
+                () -> assertThat(next).as("the new table's id").isNotEqualTo(lost));
     }
 
     @Test

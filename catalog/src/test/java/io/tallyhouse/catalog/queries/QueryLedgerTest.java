@@ -18,6 +18,7 @@ import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
@@ -74,6 +75,13 @@ class QueryLedgerTest {
         finish(rerun.getQuery());
         finish(rerun.getQuery());
         assertThat(state(id)).isEqualTo(Query.State.FINISHED);
+    }
+
+    @Test
+    void aQueryIsTakenWhileOnlyTheFirstShardIsDown() {
+        MemoryGroups others = new MemoryGroups().host(2, new ShardMachine(new TableMachine(), new HomeMachine()));
+
+        KnownBug.stillFails("group 1 has no leader", () -> submit(new QueryLedger(others), 2));
     }
 
     @Test
@@ -150,6 +158,10 @@ class QueryLedgerTest {
 
     private QueryId submit(int tenant) {
         groups.advance(Duration.ofMillis(1));
+        return submit(ledger, tenant);
+    }
+
+    private static QueryId submit(QueryLedger ledger, int tenant) {
         String uuid = UUID.randomUUID().toString();
         return ledger.submit(QueryCommand.Submit.newBuilder()
                         .setId(QueryId.newBuilder().setTenant(tenant).setUuid(uuid))

@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.queries;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -15,11 +16,13 @@ import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.tests.harness.TestAuthority;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
@@ -29,10 +32,19 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightClientMiddleware;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.auth2.ClientBearerHeaderHandler;
+import org.apache.arrow.flight.auth2.ClientIncomingAuthHeaderMiddleware;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.util.AutoCloseables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -96,6 +108,36 @@ class FlightSqlIT {
                 Statement statement = connection.createStatement()) {
             assertThat(rows(statement.executeQuery("SELECT 7 AS n"), "n")).containsExactly("7");
         }
+    }
+
+    @Test
+    @SuppressWarnings("try") // Closing the client may be interrupted, which fails the test.
+    void theBearerTokenOfASignInDoesNotRevealTheSecret() throws Exception {
+        URI url = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
+        String secret = sql.credentials().clientSecret();
+        AtomicReference<String> given = new AtomicReference<>("");
+        FlightClientMiddleware.Factory recorder = new ClientIncomingAuthHeaderMiddleware.Factory(headers -> {
+            if (headers.containsKey("authorization")) {
+                given.set(headers.get("authorization"));
+            }
+            return new ClientBearerHeaderHandler().getCredentialCallOptionFromIncomingHeaders(headers);
+        });
+        try (BufferAllocator memory = new RootAllocator();
+                InputStream authority = Files.newInputStream(TestAuthority.TRUSTED.certificate());
+                FlightClient client = FlightClient.builder(memory, Location.forGrpcTls(url.getHost(), url.getPort()))
+                        .trustedCertificates(authority)
+                        .intercept(recorder)
+                        .build()) {
+            client.authenticateBasicToken(sql.credentials().clientId(), secret);
+        }
+        String plainly =
+                Base64.getEncoder().encodeToString((sql.credentials().clientId() + ":" + secret).getBytes(UTF_8));
+        String bearer = given.get();
+
+        assertThat(bearer).startsWith("Bearer ");
+        KnownBug.stillFails(
+                "the bearer token",
+                () -> assertThat(bearer).as("the bearer token").doesNotContain(plainly));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
@@ -217,6 +218,19 @@ class CollectionTest {
 
         assertThat(tried).isTrue();
         assertThat(table.stored()).isEqualTo(table.livePaths()).hasSize(moment.startsWith("before") ? 1 : 0);
+    }
+
+    @Test
+    void theFilesOfATableWhoseCreationARebuildLostAreSwept() {
+        Runnable rebuild = warehouse.memory.groups().saveForRebuild(Warehouse.SHARD);
+        TestTable lost = warehouse.createTable(KEEP_HEAD_ONLY);
+        lost.append(1);
+        rebuild.run();
+        warehouse.collectForDays();
+
+        KnownBug.stillFails(
+                "the lost table's files",
+                () -> assertThat(lost.stored()).as("the lost table's files").isEmpty());
     }
 
     @Test
