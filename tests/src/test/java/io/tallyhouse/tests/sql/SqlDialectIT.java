@@ -111,6 +111,19 @@ class SqlDialectIT extends SqlTest {
     }
 
     @Test
+    void aTableThatIsReplacedByItsOwnRowsKeepsItsDeclaredTypes() {
+        both("CREATE TABLE t (id INTEGER, doc JSON, s STRUCT(doc JSON))");
+        both("INSERT INTO t VALUES (1, '{}', NULL)");
+        both("CREATE OR REPLACE TABLE t AS SELECT DISTINCT * FROM t");
+        both("INSERT INTO t VALUES (2, {k: 'x'}, {doc: ['y']})");
+        assertSameAsPlain("SELECT id, doc::TEXT, s.doc::TEXT FROM t");
+
+        both("CREATE OR REPLACE TABLE t AS SELECT 'plain' AS doc");
+        both("INSERT INTO t VALUES ('text')");
+        assertSameAsPlain("FROM t");
+    }
+
+    @Test
     void aTableThatNeverHadARowIsReplacedAsAnyOther() {
         run("CREATE TABLE t (id INTEGER)");
         run("CREATE OR REPLACE TABLE t (id VARCHAR, n INTEGER NOT NULL)");

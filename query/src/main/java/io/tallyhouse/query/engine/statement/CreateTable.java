@@ -7,6 +7,7 @@ import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import io.tallyhouse.query.engine.write.NewTable;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
@@ -47,12 +49,21 @@ final class CreateTable {
             }
             query = Optional.of(session.bind(tokens.text()));
             columns = session.columns(query.get()).stream().map(session::field).toList();
+            if (replaced.isPresent() && session.scans().reads(replaced.get())) {
+                Types.StructType former = replaced.get().schema().asStruct();
+                columns = columns.stream()
+                        .map(column -> SqlTypes.keepingDeclaration(column, former))
+                        .toList();
+            }
             requireNoCollation(session, query.get(), columns.size());
         } else {
             tokens.expectEnd();
         }
 
-        Schema schema = TypeUtil.assignIncreasingFreshIds(new Schema(columns));
+        Schema schema =
+                new Schema(TypeUtil.assignFreshIds(Types.StructType.of(columns), new AtomicInteger()::incrementAndGet)
+                        .asStructType()
+                        .fields());
         ReadQuery.requireDistinctNames(schema);
         NewTable wanted = new NewTable(schema, TableClauses.spec(schema, partitioning), properties);
         if (replaced.isPresent()) {

@@ -52,6 +52,17 @@ public final class SqlTypes {
                 && name(new SqlTypes().field(field.name(), declared).type()).equals(name(field.type()));
     }
 
+    /** A scan gives a declared type as its stored one, so a column that a query passes on must take it back. */
+    public static Types.NestedField keepingDeclaration(Types.NestedField column, Types.StructType table) {
+        Types.NestedField former = table.field(column.name());
+        String type = name(column.type());
+        boolean lostIt = former != null
+                && declaredName(column).equals(type)
+                && name(former.type()).equals(type)
+                && !declaredName(former).equals(type);
+        return lostIt ? former.asOptional() : column;
+    }
+
     private static String declaredName(Types.NestedField field) {
         return isDeclared(field)
                 ? field.doc().substring(DECLARED.length())
