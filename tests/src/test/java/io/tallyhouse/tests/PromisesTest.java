@@ -26,7 +26,7 @@ class PromisesTest {
                 .allMatch(row -> TEST.matcher(row).find());
 
         Map<String, String> sources = testSources();
-        assertThat(TEST.matcher(page)
+        assertThat(TEST.matcher(page + Files.readString(ROOT.resolve("README.md")))
                         .results()
                         .filter(named -> !exists(named, sources))
                         .map(MatchResult::group))
