@@ -2,7 +2,6 @@ package io.tallyhouse.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Disk;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -83,7 +82,7 @@ final class Segments implements Closeable {
                     throw problem;
                 }
                 if (tries == READ_TRIES) {
-                    throw new DamagedException(path(start) + " cannot be read", problem);
+                    throw new UnreadableLogException(path(start), problem);
                 }
             }
         }

@@ -72,9 +72,9 @@ public final class SharedLog implements Closeable {
                             .accept(record, position);
                 }
             });
-        } catch (DamagedException damage) {
+        } catch (DamagedException | IOException problem) {
             segments.close();
-            throw damage;
+            throw problem;
         }
         mark = new RunMark(directory);
         writer = new LogWriter(end, this::store, platform.logWriter(), platform::nanoTime);

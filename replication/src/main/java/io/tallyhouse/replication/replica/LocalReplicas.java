@@ -13,6 +13,7 @@ import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.log.GroupLog;
 import io.tallyhouse.replication.log.SharedLog;
+import io.tallyhouse.replication.log.UnreadableLogException;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.platform.Platform;
@@ -87,8 +88,8 @@ public final class LocalReplicas implements AutoCloseable {
         this.pace = new CopyPace(settings.get(ReplicationSettings.COPY_BYTES_PER_SECOND), platform::nanoTime);
         Disk.createDirectories(directory);
         Disk.createDirectories(directory.resolve("groups"));
-        this.log = SharedLog.open(directory.resolve("log"), settings, platform, metrics);
         this.databases = databases;
+        this.log = openLog(settings);
         this.disks = new FullDisks(transport, platform);
         this.rounds = new Rounds(settings, platform.loop(Groups.ROOT), platform::nanoTime);
         this.diskWatch = new DiskWatch(
@@ -262,6 +263,23 @@ public final class LocalReplicas implements AutoCloseable {
 
     private CompletableFuture<?> retirement(int group) {
         return retirements.getOrDefault(group, completedFuture(true));
+    }
+
+    /** A log that cannot be read is given up only if other nodes have its commands. */
+    private SharedLog openLog(Settings settings) throws IOException {
+        Path path = directory.resolve("log");
+        try {
+            return SharedLog.open(path, settings, platform, metrics);
+        } catch (UnreadableLogException unreadable) {
+            for (Path group : Disk.list(directory.resolve("groups"))) {
+                if (new RowFiles(group, databases).showASoleVoter()) {
+                    throw unreadable;
+                }
+            }
+            LOG.error("Setting the unreadable log {} aside; its replicas will rejoin their groups", path, unreadable);
+            Disk.setAside(path);
+            return SharedLog.open(path, settings, platform, metrics);
+        }
     }
 
     private Path directory(int group) {

@@ -45,6 +45,14 @@ final class RowFiles {
         return Files.exists(rows) ? Optional.of(RowStore.open(rows, databases)) : Optional.empty();
     }
 
+    /** For rows that are closed. */
+    boolean showASoleVoter() throws IOException {
+        Optional<RowStore> rows = open();
+        rows.ifPresent(RowStore::closeNow);
+        return rows.filter(found -> found.applied().getMembers().getVotersCount() == 1)
+                .isPresent();
+    }
+
     void setRowsAside() throws IOException {
         Disk.setAside(directory.resolve("rows"));
     }

@@ -1,5 +1,7 @@
 package io.tallyhouse.simulation.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class BadSectorTest extends ScriptedRun {
@@ -9,9 +11,26 @@ class BadSectorTest extends ScriptedRun {
             Machine struck = holders.getFirst();
             write(struck);
             struck.kill();
-            struck.spoilFirstLogSegment();
+            struck.setFirstLogSegmentReadable(false);
             struck.start();
             write(struck);
+        });
+    }
+
+    @Test
+    void theOnlyNodeKeepsItsLogUntilItCanBeReadAgain() {
+        run(1, 1, () -> {
+            Machine only = holders.getFirst();
+            write(only);
+            only.kill();
+            only.setFirstLogSegmentReadable(false);
+            only.start();
+            world.sleep(SECOND);
+            assertThat(only.isUp()).isFalse();
+
+            only.setFirstLogSegmentReadable(true);
+            only.start();
+            write(only);
         });
     }
 }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.replication.log.UnreadableLogException;
 import io.tallyhouse.simulation.disk.Drive;
 import io.tallyhouse.simulation.disk.FileDatabases;
 import io.tallyhouse.simulation.world.World;
@@ -92,7 +93,8 @@ public final class Machine {
                         process,
                         new FileDatabases(world.chance()));
             } catch (UncheckedIOException problem) {
-                if (!Throwables.getStackTraceAsString(problem).contains("No space left")) {
+                if (!(problem.getCause() instanceof UnreadableLogException)
+                        && !Throwables.getStackTraceAsString(problem).contains("No space left")) {
                     throw problem;
                 }
                 process.die();
@@ -125,9 +127,9 @@ public final class Machine {
         drive.flipBit();
     }
 
-    void spoilFirstLogSegment() {
+    void setFirstLogSegmentReadable(boolean readable) {
         damaged = true;
-        drive.makeUnreadable("replicas/log/0000000000000000000.log");
+        drive.setReadable("replicas/log/0000000000000000000.log", readable);
     }
 
     boolean mayHaveDamage() {

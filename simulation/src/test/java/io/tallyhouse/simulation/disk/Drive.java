@@ -54,9 +54,9 @@ public final class Drive {
         }
     }
 
-    /** As a bad sector does. */
-    public void makeUnreadable(String file) {
-        ((FileBytes) find(mount(() -> true).resolve(file))).makeUnreadable();
+    /** A file that is not readable fails as a bad sector does. */
+    public void setReadable(String file, boolean readable) {
+        ((FileBytes) find(mount(() -> true).resolve(file))).setReadable(readable);
     }
 
     public void setFreeBytes(long bytes) {

@@ -57,8 +57,8 @@ final class FileBytes implements Inode {
         return length;
     }
 
-    void makeUnreadable() {
-        unreadable = true;
+    void setReadable(boolean readable) {
+        unreadable = !readable;
     }
 
     void flipBit(Chance chance) {
