@@ -47,7 +47,7 @@ class BadDiskTest {
         a.crash();
         c.crash();
         b.stop();
-        damage(b, fileEnding);
+        b.damage(fileEnding);
         cluster.start("b", "c");
 
         eventually().ignoreExceptions().until(() -> Files.exists(b.directory.resolve("groups/1/rows.damaged")));
@@ -62,7 +62,7 @@ class BadDiskTest {
             alone.awaitHealthy();
             alone.fill("a", 20);
             alone.node("a").stop();
-            damage(alone.node("a"), ".sst");
+            alone.node("a").damage(".sst");
             alone.start("a");
 
             eventually()
@@ -82,7 +82,7 @@ class BadDiskTest {
         cluster.fill("a", 20);
         cluster.countOn("c");
         c.stop();
-        damage(c, ".sst");
+        c.damage(".sst");
         cluster.start("c");
         cluster.awaitHealthy();
 
@@ -139,16 +139,5 @@ class BadDiskTest {
         cluster.start("c");
 
         assertThat(cluster.awaitCount("c")).isEqualTo(301);
-    }
-
-    /** In a table file it strikes the middle of the commands, which nothing reads unasked. */
-    private static void damage(TestNode node, String fileEnding) throws IOException {
-        for (Path file : node.files()) {
-            if (file.toString().endsWith(fileEnding) && (fileEnding.equals("CURRENT") || Files.size(file) > 100_000)) {
-                byte[] bytes = Files.readAllBytes(file);
-                bytes[Math.min(bytes.length / 2, 50_000)] ^= 1;
-                Files.write(file, bytes);
-            }
-        }
     }
 }

@@ -161,6 +161,17 @@ final class TestNode {
         return DiskMark.fileFor(directory.resolve("log"));
     }
 
+    /** In a table file it strikes the middle of the commands, which nothing reads unasked. */
+    void damage(String fileEnding) throws IOException {
+        for (Path file : files()) {
+            if (file.toString().endsWith(fileEnding) && (fileEnding.equals("CURRENT") || Files.size(file) > 100_000)) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[Math.min(bytes.length / 2, 50_000)] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+    }
+
     List<Path> files() throws IOException {
         try (Stream<Path> files = Files.walk(directory)) {
             return files.sorted().toList();

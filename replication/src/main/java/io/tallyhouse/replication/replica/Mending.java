@@ -69,7 +69,7 @@ final class Mending {
         GroupLog log = context.log();
         long index = peer.getCommitIndex();
         return !peer.getDamaged()
-                && !peer.getOutdated()
+                && (!peer.getOutdated() || replica.isChosenOnceSound())
                 && MemberPlan.everyone(peer.getEffective()).anyMatch(context.self()::equals)
                 && (index >= log.state().getFlushedIndex() || log.termAt(Math.max(1, index)) != 0);
     }

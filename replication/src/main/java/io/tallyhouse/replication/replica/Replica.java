@@ -174,6 +174,15 @@ public final class Replica {
         return mending != null;
     }
 
+    boolean isKnownSound() {
+        return checked && !isDamaged();
+    }
+
+    boolean isChosenOnceSound() {
+        Session current = session;
+        return current != null && current.isChosenOnceSound();
+    }
+
     public Optional<Stoppage> stoppage() {
         return Optional.ofNullable(session).flatMap(Session::stoppage);
     }

@@ -48,6 +48,8 @@ final class Session {
     /** In the last round. Only answers to probes that were sent after that show all that the lost voter did. */
     private boolean foundPartnerLost;
 
+    private boolean chosenOnceSound;
+
     private @Nullable CompletableFuture<Void> vouched;
     private boolean ended;
     /**
@@ -142,6 +144,11 @@ final class Session {
     /** From any thread. */
     Optional<Stoppage> stoppage() {
         return standstill.reported();
+    }
+
+    /** Whether the group waits to go on from these rows of an earlier release until they have passed their check. */
+    boolean isChosenOnceSound() {
+        return chosenOnceSound;
     }
 
     /** Ends the session, and opens a new generation on these rows. */
@@ -329,7 +336,11 @@ final class Session {
 
     /** A source that is behind these rows soon passes them, and until then its copy would take them back. */
     private void upgrade(StoredReplica from, Standing own, Upgrade upgrade) {
-        if (upgrade.chooses(own.getSelf())) {
+        boolean chosen = upgrade.chooses(own.getSelf());
+        // Nobody could copy damaged rows. Passing over them instead could let two replicas choose themselves.
+        chosenOnceSound =
+                chosen && !replica.isKnownSound() && own.getEffective().getVotersCount() > 1;
+        if (chosen && !chosenOnceSound) {
             LOG.info("Group {} goes on from this node's rows", context.group());
             from.rows().choose();
             if (!own.getRecovering()) {
