@@ -177,12 +177,19 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 keeper.topology().established()));
         LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest);
         repeat(ROUND, this::beat);
+        repeat(ROUND, this::learnIdentity);
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
         StoppageLog log = new StoppageLog();
         repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
         repeat(SLOW_ROUND, () -> announce(configured));
+    }
+
+    private void learnIdentity() {
+        if (keeper.awaitsIdentity()) {
+            root.latest();
+        }
     }
 
     private void beat() {

@@ -56,9 +56,15 @@ final class MapKeeper implements Cluster {
         seeking = newSeeking;
     }
 
-    /** Takes a peer's map. One that names no cluster may be from the disk of any, so it waits for the root group. */
+    /** The map is from an earlier release. */
+    boolean awaitsIdentity() {
+        return topology().version() > 0 && !topology().identity().isKnown();
+    }
+
+    /** Takes a peer's map. Unless both maps name their cluster, the peer may be of any, so it waits for the root group. */
     void hear(ByteString stored) {
-        if (!stored.isEmpty() && (seeking || StoredMaps.parse(stored).identity().isKnown())) {
+        if (!stored.isEmpty()
+                && (seeking || (StoredMaps.parse(stored).identity().isKnown() && !awaitsIdentity()))) {
             adopt(stored);
         }
     }
@@ -66,7 +72,9 @@ final class MapKeeper implements Cluster {
     /** Takes a map that the root group has committed, if it is newer. Empty bytes are no news. */
     synchronized void adopt(ByteString stored) {
         Topology offered = stored.isEmpty() ? Topology.NONE : StoredMaps.parse(stored);
-        if (offered.version() > topology().version() && (offered.identity().isKnown() || !belongsToACluster())) {
+        if (offered.version() > topology().version()
+                && (offered.identity().isKnown() || !belongsToACluster())
+                && (!awaitsIdentity() || offered.accountsForNodesOf(topology()))) {
             try {
                 enterClusterOf(offered);
                 file.write(offered);

@@ -58,6 +58,11 @@ record Topology(
         return Stream.concat(groups.stream(), placementGroups.stream());
     }
 
+    /** True of every later map of the same cluster. */
+    boolean accountsForNodesOf(Topology earlier) {
+        return earlier.nodes.stream().map(ClusterNode::id).allMatch(id -> node(id).isPresent() || removed.contains(id));
+    }
+
     boolean isEmptied(String node) {
         return assignments().noneMatch(group -> group.has(node));
     }

@@ -26,12 +26,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each replica has rows of an earlier release, which differ from the others' in one row. C is behind. */
 class UpgradeTest {
     private static final List<String> NODES = List.of("a", "b", "c");
     private static final byte[] APPLIED_KEY = {(byte) 0xFF};
-    private static final int COMMANDS = 10;
+    private static final int COMMANDS = 20;
     private static final int DIFFERING_ROW = 999;
 
     private TestCluster cluster;
@@ -76,6 +78,20 @@ class UpgradeTest {
         assertAllAgree();
     }
 
+    /** One of the two has the rows that would be chosen. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void damagedRowsAreMendedBeforeTheyAreChosen(String id) throws IOException {
+        cluster.node(id).damage(".sst");
+        cluster.start("a", "b", "c");
+
+        cluster.awaitHealthy();
+        assertThat(NODES.stream().map(this::differingRowOn).distinct())
+                .hasSize(1)
+                .doesNotContain(id);
+        cluster.assertFilled(id, COMMANDS);
+    }
+
     @Test
     void theOthersWaitForAVoterAndSayWhich() {
         cluster.start("b", "c");
@@ -99,8 +115,9 @@ class UpgradeTest {
     }
 
     /** The stranger's group has changed its members, so its rows seem to show that the others were removed. */
-    @Test
-    void theDiskOfAnotherClusterCostsTheOthersNothing(@TempDir Path elsewhere) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theDiskOfAnotherClusterCostsTheOthersNothing(boolean outdated, @TempDir Path elsewhere) throws IOException {
         TestNode a = cluster.node("a");
         Path right = a.copyOfDisk();
         try (TestCluster other = TestCluster.ofThree(elsewhere, Map.of())) {
@@ -108,7 +125,9 @@ class UpgradeTest {
             Futures.await(other.node("a").replicas().changeMembers(GROUP, List.of("a", "b")));
             other.fill("a", 1);
             other.node("a").stop();
-            makeOutdated(other.node("a"));
+            if (outdated) {
+                makeOutdated(other.node("a"));
+            }
             a.restoreDisk(other.node("a").copyOfDisk());
         }
         cluster.start("a", "b", "c");

@@ -187,15 +187,29 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         handshake.checkCluster();
         switch (frame.kind()) {
             case HEARTBEAT -> {}
-            case MESSAGE -> handlers.deliver(peer(), service(), frame.payload());
+            case MESSAGE -> {
+                if (mayServePeer()) {
+                    handlers.deliver(peer(), service(), frame.payload());
+                }
+            }
             case CALL -> answer(frame.callId(), frame.payload());
             case REPLY, FAILURE -> calls.answer(frame);
             case HANDSHAKE -> handshake.hearCluster(frame.payload());
         }
     }
 
+    private boolean mayServePeer() {
+        return !service().needsSameCluster() || handshake.namesSameCluster();
+    }
+
     private void answer(long callId, ByteString request) {
         beingAnswered.incrementAndGet();
+        if (!mayServePeer()) {
+            reply(Frame.failure(
+                    callId,
+                    Failure.UNAVAILABLE.because(own.node + " and " + peer() + " do not both know their cluster")));
+            return;
+        }
         handlers.answer(
                 peer(),
                 service(),

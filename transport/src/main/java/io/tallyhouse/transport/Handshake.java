@@ -109,6 +109,11 @@ final class Handshake {
         return !cluster.equals(peerCluster) && !cluster.isEmpty() && !peerCluster.isEmpty();
     }
 
+    /** Also true of two nodes of an earlier release's cluster that has no id yet. */
+    boolean namesSameCluster() {
+        return own.cluster.equals(peerCluster);
+    }
+
     void checkCluster() throws ProtocolException {
         if (spansTwoClusters()) {
             throw new ProtocolException("its data directory belongs to cluster %s, and this node's to cluster %s"

@@ -51,6 +51,11 @@ public enum Service {
         return this == STORE_WRITES;
     }
 
+    /** The store has nothing but the cluster's id by which to tell its own nodes from strangers. */
+    boolean needsSameCluster() {
+        return this == STORE_CONTROL || this == STORE_DATA || this == STORE_WRITES;
+    }
+
     static Service fromWireId(int wireId) throws ProtocolException {
         for (Service service : values()) {
             if (service.wireId == wireId) {

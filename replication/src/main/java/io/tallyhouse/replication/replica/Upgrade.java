@@ -18,10 +18,13 @@ record Upgrade(Hearing heard) {
     private static final Comparator<Standing> FURTHER = Comparator.comparingLong(Standing::getCommitIndex)
             .thenComparing(standing -> standing.getSelf().getNode());
 
-    /** A directory of an earlier release names no cluster. Its rows are believed only if they share a member with ours. */
+    /** A directory of an earlier release names no cluster. So where either is one, the two must share a member. */
     static boolean mayBeOfAnotherCluster(Standing answer, Standing own) {
         Set<Member> known = members(own).collect(Collectors.toSet());
-        return answer.getOutdated() && own.hasEffective() && members(answer).noneMatch(known::contains);
+        return (answer.getOutdated() || own.getOutdated())
+                && answer.hasEffective()
+                && own.hasEffective()
+                && members(answer).noneMatch(known::contains);
     }
 
     /** A place that a rebuild left open has no incarnation, and looks the same in every cluster. */

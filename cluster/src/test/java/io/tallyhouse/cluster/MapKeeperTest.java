@@ -1,0 +1,52 @@
+package io.tallyhouse.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The node has an earlier release's map of three nodes, which names no cluster. */
+class MapKeeperTest {
+    private TestHome home;
+    private MapKeeper keeper;
+
+    @BeforeEach
+    void upgrade(@TempDir Path directory) throws IOException {
+        home = new TestHome(directory, true);
+        keeper = new MapKeeper(home);
+        keeper.adopt(StoredMaps.toStored(firstMap(3)).toByteString());
+    }
+
+    @Test
+    void itTakesItsClusterFromTheRootGroupAndNotFromAPeer() {
+        keeper.hear(secondMap(3, "stranger"));
+        assertThat(home.cluster()).isEmpty();
+
+        keeper.adopt(secondMap(3, "own"));
+        assertThat(home.cluster()).contains("own");
+    }
+
+    @Test
+    void aRootGroupThatDoesNotKnowItsNodesIsAnotherClusters() {
+        keeper.adopt(secondMap(1, "stranger"));
+
+        assertThat(home.cluster()).isEmpty();
+        assertThat(keeper.map().nodes()).hasSize(3);
+    }
+
+    private static Topology firstMap(int nodes) {
+        return Founding.firstMap(Nodes.numbered(nodes, 1), Settings.DEFAULTS).asNextVersion();
+    }
+
+    private static ByteString secondMap(int nodes, String cluster) {
+        return StoredMaps.toStored(firstMap(nodes)
+                        .withIdentity(new ClusterIdentity(cluster, false))
+                        .asNextVersion())
+                .toByteString();
+    }
+}
