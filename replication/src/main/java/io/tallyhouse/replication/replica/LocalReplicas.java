@@ -276,7 +276,7 @@ public final class LocalReplicas implements AutoCloseable {
                     throw unreadable;
                 }
             }
-            LOG.error("Setting the unreadable log {} aside; its replicas will rejoin their groups", path, unreadable);
+            LOG.error("Setting the damaged log {} aside; its replicas will rejoin their groups", path, unreadable);
             Disk.setAside(path);
             return SharedLog.open(path, settings, platform, metrics);
         }
