@@ -10,6 +10,7 @@ it, below the statement's own filter and joins.
 
 **Fix.** The query has no filter of ours. Its null edits are deleted from the temporary table afterwards.
 
-**Cost.** A `MERGE` briefly stores a row's place for each match that no clause acts on. It was not measured.
+**Cost.** A `MERGE` briefly stores a row's place for each match that no clause acts on. It was not measured, and
+turned out to be a whole row: see `bug-sql-merge-stores-untouched-rows.md`, which replaces the deletion.
 
 **Test.** `SqlDialectIT#writesWhatDuckDbWrites`.

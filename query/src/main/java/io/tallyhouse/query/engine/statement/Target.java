@@ -69,10 +69,9 @@ record Target(Session session, PinnedTable table, String alias, Scan scan) {
         String bound = session.bind("%s FROM (%s) AS edits(file_id, place, edit)".formatted(with, edits));
         refuseWholeRows(Sql.json(session.sandbox().run(References.treeOf(edits))));
         session.load(bound);
-        // As a filter of the query, this would be pushed down, and work out edits of rows that the statement leaves
-        // out.
-        String dropUnchanged = "DELETE FROM %s WHERE edit IS NULL".formatted(EDITS);
-        session.sandbox().run("CREATE TEMP TABLE %s AS %s".formatted(EDITS, bound), dropUnchanged);
+        // Unnesting NULL drops the row. A filter would be pushed down, to rows that the statement leaves out.
+        String changes = "SELECT *, unnest(CASE WHEN edit IS NOT NULL THEN [true] END) AS changes";
+        session.sandbox().run("CREATE TEMP TABLE %s AS %s FROM (%s)".formatted(EDITS, changes, bound));
         long places = count("count(DISTINCT (file_id, place)) FILTER (file_id IS NOT NULL)");
         if (writesRows && places != count("count(file_id)")) {
             throw Failure.INVALID.because(
