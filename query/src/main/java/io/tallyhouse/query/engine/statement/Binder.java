@@ -92,7 +92,7 @@ final class Binder {
     }
 
     private Found find(Reference reference, Namespace home) {
-        List<TableIdentifier> spellings = reference.name().spellings(home, names::of);
+        List<TableIdentifier> spellings = reference.name().spellings(home, names::spelled);
         return sources.find(spellings, reference.unit() + reference.moment(), () -> snapshot(reference))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
     }

@@ -9,13 +9,21 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.catalog.Namespace;
 
-/** Tells what a dot inside a quoted name means: it parts two levels, unless a level has it in its name. */
+/** Tells which namespace a name means. A dot inside a quoted name parts two levels, unless a level has it in its name. */
 final class Namespaces {
     private final Tenant tenant;
     private final Map<List<String>, Namespace> meanings = new ConcurrentHashMap<>();
+    private final Map<Namespace, Boolean> existing = new ConcurrentHashMap<>();
 
     Namespaces(Tenant tenant) {
         this.tenant = tenant;
+    }
+
+    /** As written if that exists, and otherwise in lower case. The answer holds for the whole attempt. */
+    Namespace spelled(Name name) {
+        Namespace written = of(name.written());
+        Namespace folded = of(name.folded());
+        return written.equals(folded) || existing.computeIfAbsent(written, this::exists) ? written : folded;
     }
 
     Namespace of(List<String> parts) {
@@ -24,7 +32,7 @@ final class Namespaces {
                 : Name.namespace(parts);
     }
 
-    boolean exists(Namespace namespace) {
+    private boolean exists(Namespace namespace) {
         return Sources.ifPresent(() -> tenant.rest().get(tenant.route(namespace)))
                 .isPresent();
     }

@@ -76,11 +76,11 @@ public final class Session {
     }
 
     List<TableIdentifier> spellings(Name name, Namespace home) {
-        return name.spellings(home, namespaces::of);
+        return name.spellings(home, namespaces::spelled);
     }
 
     Namespace namespace(Name name) {
-        return spelling(namespaces.of(name.written()), namespaces.of(name.folded()));
+        return namespaces.spelled(name);
     }
 
     /** Returns the query as the child can run it. */
@@ -150,15 +150,7 @@ public final class Session {
 
     /** Its namespace is spelled as it exists. */
     TableIdentifier newName(Name name) {
-        List<TableIdentifier> spellings = spellings(name, home());
-        Namespace written = spellings.getFirst().namespace();
-        return TableIdentifier.of(
-                spelling(written, spellings.getLast().namespace()),
-                spellings.getLast().name());
-    }
-
-    private Namespace spelling(Namespace written, Namespace folded) {
-        return written.equals(folded) || namespaces.exists(written) ? written : folded;
+        return spellings(name, home()).getLast();
     }
 
     boolean exists(TableIdentifier name, boolean isView) {

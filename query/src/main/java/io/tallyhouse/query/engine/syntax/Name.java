@@ -33,15 +33,14 @@ public record Name(List<String> written, List<String> folded) {
     }
 
     /** In the order to try them. The last is for a new table. */
-    public List<TableIdentifier> spellings(Namespace home, Function<List<String>, Namespace> namespaces) {
+    public List<TableIdentifier> spellings(Namespace home, Function<Name, Namespace> namespaces) {
         if (!isQualified() && home.isEmpty()) {
             throw Failure.NO_SUCH_TABLE.because(
                     "give %s a namespace, as in app.%s, or give the query a default one".formatted(this, this));
         }
-        return Stream.of(written, folded)
-                .map(parts -> isQualified() ? namespaces.apply(parts.subList(0, parts.size() - 1)) : home)
-                .flatMap(namespace ->
-                        Stream.of(last(), folded.getLast()).map(table -> TableIdentifier.of(namespace, table)))
+        Namespace namespace = isQualified() ? namespaces.apply(parent()) : home;
+        return Stream.of(last(), folded.getLast())
+                .map(table -> TableIdentifier.of(namespace, table))
                 .distinct()
                 .toList();
     }
