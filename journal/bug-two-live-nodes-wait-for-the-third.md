@@ -12,4 +12,4 @@ not try to extend it. `TwoStruckTest#twoNodesGoOnThoughTheThirdDiedBeforeOneOfTh
 **An upgrade waits for every voter,** because two majorities could otherwise keep different rows ([upgrade-replay.md](upgrade-replay.md)). A vote on the choice would cure it, and we did not build one.
 `UpgradeTest#theOthersWaitForAVoterAndSayWhich` shows the stop, and `#aRebuildGoesOnWithoutAVoterWhichThenCopiesTheRows` the way out.
 
-`GoneMachineIT` once took 15.8 s to heal, against its limit of 15. We did not look into that.
+`GoneMachineIT` once took 15.8 s to heal, against its limit of 15. [A later case](bug-torture-starves-a-timed-recovery.md) was a start on starved cores.

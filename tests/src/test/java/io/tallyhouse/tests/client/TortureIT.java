@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.bench.torture.check.Promise;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
+/** Its clients take all the CPU that they can get, which would starve the tests that time a recovery. */
+@Tag("whole-machine")
 class TortureIT {
     /** A slow machine makes this longer, and fails it only if ten more minutes do not get enough acknowledged. */
     @Test
