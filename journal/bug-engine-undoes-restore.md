@@ -16,10 +16,10 @@ server cannot help: a rebased commit does not say where its job began. A native 
 | Show every restore as Iceberg's rollback: a child of the restored snapshot | The first plan. Reading `oldestAncestorAfter` showed that a changelog from a time just before the restore would then omit it in silence, where today it is right |
 | Show the affected data files as deleted and added again | A rewrite checks only that the paths are still there, and they are |
 | Refuse commits whose files are older than the restore | A job can plan before the restore and write after it |
-| **Show the rollback only where deletes changed** | Such a snapshot's list always has a delete manifest, which Iceberg's changelog refuses anyway, so no changelog across it turns silent |
+| Show the rollback only where deletes changed | Such a snapshot's list always has a delete manifest, which Iceberg's changelog refuses anyway, so no changelog across it turns silent |
 
-**Fix.** `Lineage` gives a restore that changes the delete files the restored snapshot as its parent.
-A job that began in between fails with "Cannot determine history". It is all worked out when a table is loaded, so no stored format changed. The reply to
+**The first fix.** `Lineage` gave a restore that changes the delete files the restored snapshot as its parent.
+A job that began in between failed with "Cannot determine history". The reply to
 `snapshots=refs` had to show the same parents: the client would otherwise have taken its first step from the unchanged head.
 
 **What the first fix got wrong,** as a second independent tester (a model) showed with stock Spark:
@@ -29,15 +29,26 @@ A job that began in between fails with "Cannot determine history". It is all wor
 - A restore that only revives a data file still let a rewrite land, if our compaction had applied the delete in between. A rewrite's files carry the sequence number that it read at, so
   `Translation` now refuses one if rows were brought back since. That also covers rewrites beside a delete file that is removed by hand.
 
-**Still open,** each with an expected failure in `AncestryTest`:
+It left three cases open. An engine's `UPDATE` landed over a delete file that was removed by hand. A job that only drops a dangling delete file walks no history, and landed after a restore had
+revived its data file. And the rollback itself made a changelog between two times omit the undone snapshots, and made an engine's expiry name snapshots out of order, which gets 400.
 
-- A job that only drops a dangling delete file lands after a restore has revived its data file. It walks no history, and its commit tells nothing of what it read.
-- An engine's `UPDATE` lands over a delete file that was removed by hand. Its files have new sequence numbers.
-- A changelog between two times finds nothing among snapshots that such a restore has undone, as after a rollback in Iceberg. The fix caused this, and stays since losing restored rows is worse.
+**The second fix** makes the ancestry a line again, and shows Iceberg's checks what they look for. `ConflictMarks` finds the data files that stay while their deletes go or come back. The plan was an empty position
+delete file, and Iceberg's source showed three faults in it before anything ran:
 
-Next to try for the first two: list an empty position delete file in the snapshot's own manifests, which Iceberg's checks would see, and keep the ancestry a line. That would end the third.
+- A job's filter rules out a file with no rows. So the mark has one row, which names no file.
+- Spark's merge-on-read `DELETE` looks for no new deletes at all, yet copies a file's earlier deletes into its own. It does look for removed data files, so the affected files are shown as removed too, beside their live entries.
+- An equality delete with no partition reaches every partition, so the partitions are those of the affected data files, and not those of the deletes.
 
-**Cost.** A streaming reader whose position is among the undone snapshots now fails at such a restore, as after a rollback in Iceberg. A load makes one more pass over
-the listed snapshots, which was not timed.
+We first listed the one stored file in every partition. The model test refused a path that is listed twice, as the specification does, so it has a name for each. An extra snapshot that only checks would walk through
+was not built: the usual query for a table's latest snapshot could have picked it.
 
-**Tests.** `AncestryTest#aRewriteThatAppliedADeleteCannotLandOnItsFileOnceThatIsRestored`, `AncestryTest#aRewriteThatAppliedADeleteCannotLandAfterItWasTakenBack` and `#aRewriteThatSawNoDeleteCannotLandAfterOneCameBack`.
+The dangling delete needs no history. `DroppedDeletes` refuses a rewrite that leaves fewer deleted rows, if a data file stays that a dropped delete applies to. That is exact for a delete file that names one data file.
+One for a whole partition may have nothing for a file, and Spark drops such files after every rewrite, so it counts only against a file that a listed restore revived.
+
+**Not covered,** from reading the code: the same job with a partition's delete file, once the restore has expired. And a job under snapshot isolation whose data file and deletes were compacted and then
+restored to before those deletes, all while it ran. Serializable isolation, the default, sees the revived file.
+
+**Cost.** The rendering of a native commit or restore that changes delete files lists the partitions of those files, and so does the check of such a rewrite. Neither was timed. Engines' metadata tables show the marks
+in that one snapshot. After a restore, a rewrite of a partition's delete file can be refused in vain until the revived file is rewritten. No stored format changed.
+
+**Tests.** `AncestryTest`, for each kind of delete file, and `SparkIT#aRunningJobCannotUndoARestore`. `readsAndChangesATableThatWasRestoredOverADelete` has Spark and Trino read a snapshot with marks.

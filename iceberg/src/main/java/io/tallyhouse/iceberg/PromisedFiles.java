@@ -6,6 +6,7 @@ import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.iceberg.render.Renderings;
 import io.tallyhouse.iceberg.view.Views;
@@ -68,7 +69,7 @@ final class PromisedFiles implements RenderedObjects {
         return TableVersion.ofPath(path)
                 .map(version -> metadataFile(table, version))
                 .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
-                .or(() -> renderings.store().find(TablePaths.key(table, path)));
+                .or(() -> renderings.store().find(TablePaths.key(table, ConflictMarks.storedPath(path))));
     }
 
     private FoundObject manifestList(TableId table, PromisedNames.ListName name) {

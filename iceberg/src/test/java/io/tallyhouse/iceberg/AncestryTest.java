@@ -2,12 +2,10 @@ package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
@@ -23,15 +21,18 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.DeletedDataFileScanTask;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.IncrementalChangelogScan;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
@@ -62,8 +63,7 @@ class AncestryTest {
             restore(1);
         }
 
-        assertThatThrownBy(rewrite::commit)
-                .hasMessageContaining(how.equals("commit") ? "brought back" : "Cannot determine history");
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("found new position delete");
         rewriteOf(file).commit();
     }
 
@@ -75,7 +75,7 @@ class AncestryTest {
         RewriteFiles rewrite = rewriteOf(file);
         restore(2);
 
-        assertThatThrownBy(rewrite::commit).hasMessageContaining("Cannot determine history");
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("found new position delete");
     }
 
     @Test
@@ -90,42 +90,123 @@ class AncestryTest {
         rewriteOf(file).commit();
     }
 
-    @Test
-    void aJobThatDropsADanglingDeleteCannotLandOnceItsDataFileIsRestored() {
+    @ParameterizedTest
+    @ValueSource(strings = {"file", "partition", "keys", "table"})
+    void aJobThatDropsADanglingDeleteCannotLandOnceItsDataFileIsRestored(String scope) {
         DataFile file = lake.append(table, 0);
-        DeleteFile deletes = deleteFrom(file);
+        DeleteFile deletes = deleteFrom(file, scope);
         lake.commit(table, Operation.DELETE, List.of(), List.of(file));
-        Table engine = lake.engine(table);
-        RewriteFiles tidying = engine.newRewrite()
-                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
-                .deleteFile(deletes);
+        RewriteFiles tidying = lake.engine(table).newRewrite().deleteFile(deletes);
         restore(2);
 
-        KnownBug.stillFails(
-                "the job landed",
-                () -> assertThat(catchThrowable(tidying::commit))
-                        .as("the job landed")
-                        .isNotNull());
+        assertThatThrownBy(tidying::commit).hasMessageContaining("drops deletes");
+        restore(3);
+        lake.engine(table).newRewrite().deleteFile(deletes).commit();
     }
 
     @Test
-    void anOverwriteThatAppliedADeleteCannotLandAfterACommitTookItBack() {
+    void norOnceThatRestoreHasExpired() {
         DataFile file = lake.append(table, 0);
         DeleteFile deletes = deleteFrom(file);
-        Table engine = lake.engine(table);
-        OverwriteFiles update = engine.newOverwrite()
-                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
-                .validateNoConflictingData()
-                .validateNoConflictingDeletes()
-                .deleteFile(file)
-                .addFile(lake.dataFile(table, 0));
-        lake.commit(table, Operation.DELETE, List.of(), List.of(deletes));
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        RewriteFiles tidying = lake.engine(table).newRewrite().deleteFile(deletes);
+        restore(2);
+        expireAll();
 
-        KnownBug.stillFails(
-                "the job landed",
-                () -> assertThat(catchThrowable(update::commit))
-                        .as("the job landed")
-                        .isNotNull());
+        assertThatThrownBy(tidying::commit).hasMessageContaining("drops deletes");
+    }
+
+    @Test
+    void aJobThatRewritesDeleteFilesMustKeepThoseOfARestoredFile() {
+        DataFile file = lake.append(table, 0);
+        DataFile other = lake.append(table, 3);
+        DeleteFile ofBoth = lake.deleteFile(table, file)
+                .ofPositionDeletes()
+                .withRecordCount(3)
+                .build();
+        lake.commit(table, Operation.DELETE, List.of(ofBoth), List.of());
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        RewriteFiles stale =
+                lake.engine(table).newRewrite().deleteFile(ofBoth).addFile(deletesOf(other, "partition"), 3);
+        restore(3);
+
+        assertThatThrownBy(stale::commit).hasMessageContaining("drops deletes");
+        lake.engine(table)
+                .newRewrite()
+                .deleteFile(ofBoth)
+                .addFile(deletesOf(file, "file"), 3)
+                .addFile(deletesOf(other, "file"), 3)
+                .commit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"file", "partition", "keys", "table"})
+    void anOverwriteThatAppliedADeleteCannotLandAfterACommitTookItBack(String scope) {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file, scope);
+        OverwriteFiles update = updateOf(file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(deletes));
+        lake.append(table, 1);
+
+        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+        updateOf(file).commit();
+    }
+
+    @Test
+    void norOnceTheRecordOfThatRemovalHasExpired() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        OverwriteFiles update = updateOf(file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(deletes));
+        IntStream.range(0, 4).forEach(_ -> lake.append(table, 1));
+        lake.collectAfter(Duration.ofDays(2), table);
+
+        assertThatThrownBy(update::commit).hasMessageContaining("Cannot determine history");
+    }
+
+    /** Spark's DELETE copies a file's earlier deletes into its own, and looks only for removed data files. */
+    @Test
+    void aDeleteThatCopiedAnEarlierOneCannotLandAfterThatWasTakenBack() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile earlier = deleteFrom(file);
+        RowDelta delete = lake.engine(table)
+                .newRowDelta()
+                .validateFromSnapshot(2)
+                .conflictDetectionFilter(Expressions.equal("id", 0))
+                .validateDataFilesExist(List.of(file.location()))
+                .removeDeletes(earlier)
+                .addDeletes(deletesOf(file, "file"));
+        restore(1);
+
+        assertThatThrownBy(delete::commit).hasMessageContaining("missing data files");
+    }
+
+    @Test
+    void aJobInAnotherPartitionLandsAcrossARestoreOverADelete() {
+        DataFile other = lake.append(table, 1);
+        deleteFrom(lake.append(table, 0));
+        OverwriteFiles update = updateOf(other);
+        restore(2);
+
+        update.commit();
+        Table engine = lake.engine(table);
+        assertThat(engine.currentSnapshot().deleteManifests(engine.io())).isEmpty();
+    }
+
+    @Test
+    void anEngineThatTidiesAConflictMarkAwayChangesNothing() {
+        DataFile file = lake.append(table, 0);
+        deleteFrom(file);
+        restore(1);
+        Table engine = lake.engine(table);
+        DeleteFile mark = Iterables.getOnlyElement(
+                Iterables.getOnlyElement(Lake.tasks(engine.newScan())).deletes());
+        assertThat(engine.io().newInputFile(mark.location()).getLength()).isEqualTo(mark.fileSizeInBytes());
+
+        engine.newRewrite().deleteFile(mark).commit();
+        assertThat(Lake.tasks(engine.newScan()))
+                .singleElement()
+                .satisfies(task -> assertThat(task.deletes()).isEmpty());
     }
 
     @Test
@@ -136,12 +217,22 @@ class AncestryTest {
         deleteFrom(file);
         restore(1);
 
-        KnownBug.stillFails(
-                "the window's first snapshot",
-                () -> assertThat(SnapshotUtil.oldestAncestorAfter(lake.engine(table), second)
-                                .snapshotId())
-                        .as("the window's first snapshot")
-                        .isEqualTo(2));
+        assertThat(SnapshotUtil.oldestAncestorAfter(lake.engine(table), second).snapshotId())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void anEngineExpiresOldSnapshotsAfterARestoreOverADelete() {
+        deleteFrom(lake.append(table, 0));
+        restore(1);
+        Table engine = lake.engine(table);
+        engine.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(2)
+                .cleanupLevel(CleanupLevel.NONE)
+                .commit();
+
+        assertThat(SnapshotUtil.currentAncestorIds(engine)).containsExactly(3L, 2L);
     }
 
     @Test
@@ -281,12 +372,36 @@ class AncestryTest {
     }
 
     private DeleteFile deleteFrom(DataFile file) {
-        DeleteFile deletes = lake.deleteFile(table, file)
-                .ofPositionDeletes()
-                .withReferencedDataFile(file.location())
-                .build();
+        return deleteFrom(file, "file");
+    }
+
+    private DeleteFile deleteFrom(DataFile file, String scope) {
+        DeleteFile deletes = deletesOf(file, scope);
         lake.commit(table, Operation.DELETE, List.of(deletes), List.of());
         return deletes;
+    }
+
+    private DeleteFile deletesOf(DataFile file, String scope) {
+        if (scope.equals("table")) {
+            lake.engine(table).updateSpec().removeField("day").commit();
+        }
+        FileMetadata.Builder deletes = lake.deleteFile(table, scope.equals("table") ? lake.dataFile(table, 0) : file);
+        return (switch (scope) {
+                    case "file" -> deletes.ofPositionDeletes().withReferencedDataFile(file.location());
+                    case "partition" -> deletes.ofPositionDeletes();
+                    default -> deletes.ofEqualityDeletes(1);
+                })
+                .build();
+    }
+
+    private OverwriteFiles updateOf(DataFile file) {
+        Table engine = lake.engine(table);
+        return engine.newOverwrite()
+                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
+                .conflictDetectionFilter(Expressions.isNull("name"))
+                .validateNoConflictingDeletes()
+                .deleteFile(file)
+                .addFile(lake.dataFile(table, 0));
     }
 
     private RewriteFiles rewriteOf(DataFile file) {

@@ -1,13 +1,14 @@
 package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -39,11 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random native and engine commits, loads and expiry. What Iceberg reads must be what a plain model holds. */
 class MixedHistoryTest {
-    private record State(Map<String, Long> sequenceByPath, boolean append, int parent) {}
+    private record State(Map<String, Long> sequenceByPath, boolean append, boolean restore) {}
 
     private final Lake lake = new Lake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "40"));
-    private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), false, 0)));
+    private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), false, false)));
     private final Map<String, ContentFile<?>> files = new HashMap<>();
     private Random random;
 
@@ -82,7 +83,6 @@ class MixedHistoryTest {
         int kind = data.isEmpty() ? random.nextInt(2) : random.nextInt(12);
         DataFile old = data.isEmpty() ? null : data.get(random.nextInt(data.size()));
         DataFile fresh = lake.dataFile(table, id);
-        int parent = states.size() - 1;
         switch (kind) {
             case 0, 2, 3, 4 -> lake.commit(table, Operation.APPEND, List.of(add(live, fresh, id)), List.of());
             case 1, 5 ->
@@ -113,7 +113,6 @@ class MixedHistoryTest {
                 long target = Math.max(1, id - 1 - random.nextInt(10));
                 lake.catalog.commits().restore(table, target, List.of());
                 live = new TreeMap<>(states.get((int) target).sequenceByPath());
-                parent = isShownAsRollback(live.keySet()) ? (int) target : parent;
             }
             default -> {
                 Table engine = lake.engine(table);
@@ -126,16 +125,7 @@ class MixedHistoryTest {
         if (kind == 7 || kind == 8 || kind == 1 || kind == 5 || kind == 9) {
             forgetDeletesThatTheEngineDropped(live);
         }
-        states.add(new State(live, kind <= 5, parent));
-    }
-
-    /** It changes the delete files, and keeps a data file that a running job could be rewriting. */
-    private boolean isShownAsRollback(Set<String> restored) {
-        Set<String> before = states.getLast().sequenceByPath().keySet();
-        return Sets.symmetricDifference(before, restored).stream()
-                        .map(files::get)
-                        .anyMatch(DeleteFile.class::isInstance)
-                && Sets.intersection(before, restored).stream().map(files::get).anyMatch(DataFile.class::isInstance);
+        states.add(new State(live, kind <= 5, kind == 10));
     }
 
     private RewriteFiles rewrite() {
@@ -166,7 +156,7 @@ class MixedHistoryTest {
         Collections.shuffle(listed, random);
         for (Snapshot snapshot : listed) {
             int id = (int) snapshot.sequenceNumber();
-            assertThat(read(engine, snapshot))
+            assertThat(Maps.filterKeys(read(engine, snapshot), this::isOfTable))
                     .as("snapshot %d", id)
                     .isEqualTo(states.get(id).sequenceByPath());
             SnapshotChanges changes =
@@ -175,27 +165,34 @@ class MixedHistoryTest {
                     .containsExactlyInAnyOrderElementsOf(onlyIn(id, id - 1));
             if (snapshot != oldest) {
                 assertThat(locations(changes.removedDataFiles(), changes.removedDeleteFiles()))
-                        .containsExactlyInAnyOrderElementsOf(onlyIn(id - 1, id));
+                        .containsExactlyInAnyOrderElementsOf(Sets.union(onlyIn(id - 1, id), markedAsRemoved(id)));
             }
         }
-        int from = states.size() - 1;
         List<String> appended = new ArrayList<>();
-        for (;
-                states.get(from).parent() >= oldest.sequenceNumber();
-                from = states.get(from).parent()) {
-            appended.addAll(states.get(from).append() ? onlyIn(from, from - 1) : Set.of());
+        for (int id = (int) oldest.sequenceNumber() + 1; id < states.size(); id++) {
+            appended.addAll(states.get(id).append() ? onlyIn(id, id - 1) : Set.of());
         }
-        Snapshot start = SnapshotUtil.oldestAncestor(engine);
-        assertThat(start.sequenceNumber()).isEqualTo(from);
-        assertThat(Lake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(start.snapshotId())))
+        assertThat(SnapshotUtil.oldestAncestor(engine)).isEqualTo(oldest);
+        assertThat(Lake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(oldest.snapshotId())))
                 .containsExactlyInAnyOrderElementsOf(appended);
+    }
 
-        Set<Long> ancestors = Set.copyOf(SnapshotUtil.currentAncestorIds(engine));
-        assertThat(listed)
-                .filteredOn(snapshot -> !ancestors.contains(snapshot.snapshotId()))
-                .allSatisfy(undone -> assertThatThrownBy(() -> Lake.paths(
-                                engine.newIncrementalAppendScan().fromSnapshotExclusive(undone.snapshotId())))
-                        .hasMessageContaining("not a parent ancestor"));
+    /** The data files that stay while an equality delete of theirs goes, or comes back. */
+    private Set<String> markedAsRemoved(int id) {
+        if (!states.get(id).restore()) {
+            return Set.of();
+        }
+        Map<String, Long> sequences = new HashMap<>(states.get(id - 1).sequenceByPath());
+        sequences.putAll(states.get(id).sequenceByPath());
+        Set<String> changed = Sets.union(onlyIn(id, id - 1), onlyIn(id - 1, id));
+        return Sets.filter(
+                Sets.difference(sequences.keySet(), changed),
+                path -> files.get(path) instanceof DataFile data
+                        && changed.stream()
+                                .anyMatch(other -> files.get(other) instanceof DeleteFile deletes
+                                        && deletes.specId() == data.specId()
+                                        && deletes.partition().equals(data.partition())
+                                        && sequences.get(other) > sequences.get(path)));
     }
 
     private static Map<String, Long> read(Table engine, Snapshot snapshot) {
@@ -223,9 +220,14 @@ class MixedHistoryTest {
                 states.get(other).sequenceByPath().keySet());
     }
 
-    private static List<String> locations(Iterable<DataFile> data, Iterable<DeleteFile> deletes) {
+    private boolean isOfTable(String location) {
+        return !ConflictMarks.isMark(table.id(), location);
+    }
+
+    private List<String> locations(Iterable<DataFile> data, Iterable<DeleteFile> deletes) {
         return Streams.stream(Iterables.<ContentFile<?>>concat(data, deletes))
                 .map(ContentFile::location)
+                .filter(this::isOfTable)
                 .toList();
     }
 

@@ -58,6 +58,20 @@ abstract class BatchEngineContract<E extends Engine> extends EngineContract<E> {
     }
 
     @Test
+    void readsAndChangesATableThatWasRestoredOverADelete() {
+        Table table =
+                lake.create("undeleted", Map.of("compaction.enabled", "false", "write.delete.mode", "merge-on-read"));
+        table.append(Events.rows(1, 2, 3));
+        engine.sql("DELETE FROM undeleted WHERE id = 1");
+        table.restore(1);
+
+        assertThat(engine.rows("undeleted")).isEqualTo(events(1, 3));
+        assertThat(engine.sql("SELECT count(*) FROM undeleted")).containsExactly("3");
+        engine.sql("DELETE FROM undeleted WHERE id = 3");
+        assertThat(engine.rows("undeleted")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 2));
+    }
+
+    @Test
     void replacesATableAndReadsItThroughAView() {
         lake.create("replaced", NO_COMPACTION).append(Events.rows(1));
         lake.create("replacement", NO_COMPACTION).append(Events.rows(2, 3));

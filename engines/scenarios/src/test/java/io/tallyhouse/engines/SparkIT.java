@@ -91,6 +91,33 @@ class SparkIT extends BatchEngineContract<Spark> {
     }
 
     @Test
+    void aRunningJobCannotUndoARestore() {
+        Table table = lake.create(
+                "restored",
+                Map.of(
+                        "compaction.enabled", "false",
+                        "write.delete.mode", "merge-on-read",
+                        "write.delete.isolation-level", "snapshot",
+                        "write.update.isolation-level", "snapshot"));
+        table.append(Events.rows(1, 2, 3, 4));
+        engine.sql("DELETE FROM restored WHERE id = 4");
+
+        for (String job :
+                List.of("UPDATE %s SET name = 'updated' WHERE id = 1", "DELETE FROM %s WHERE id = 1", REWRITE)) {
+            assertThatThrownBy(() -> engine.sqlOvertakenBy(() -> table.restore(1), job, "restored"))
+                    .hasMessageContaining("Cannot commit");
+            assertThat(engine.rows("restored")).isEqualTo(events(1, 4));
+            table.restore(2);
+        }
+        engine.sql(
+                "CALL system.rewrite_position_delete_files(table => 'app.restored', options => map('rewrite-all', 'true'))");
+        engine.sql(
+                "CALL system.expire_snapshots(table => 'app.restored', older_than => TIMESTAMP '2100-01-01', retain_last => 3)");
+        assertThat(table.snapshots()).hasSize(3);
+        assertThat(engine.rows("restored")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 3));
+    }
+
+    @Test
     void aScanFinishesAfterItsSnapshotIsCompactedAndExpiredAndItsTableDropped() {
         // Set at creation, because changing a property loads the table, and that would take a hold of its own.
         Map<String, String> onlyTheHead = Map.of(MAX_SNAPSHOTS, "1");

@@ -1,10 +1,13 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -12,9 +15,11 @@ import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.TableFileIO;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,12 +27,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.util.ContentFileUtil;
 
 /**
  * Finds what an engine's snapshots change. It reads only the manifests that a snapshot and its parent do not share,
@@ -46,6 +53,7 @@ final class ManifestDiff {
     private final Function<String, Optional<FoundObject>> tails;
     private final ImportMemory.Share memory;
     private final UntrustedAvro avro;
+    private final Map<String, FileEntry> formerDeletes = new HashMap<>();
     private int manifestsRead;
 
     /** @param tails the manifests that we have shown without storing them, by path */
@@ -86,6 +94,11 @@ final class ManifestDiff {
         forEachLive(parent, child, file -> {
             memory.take(OBJECT_BYTES + (long) file.location().length());
             unseen.put(file.location(), file.dataSequenceNumber());
+            if (file instanceof DeleteFile deletes) {
+                FileEntry entry = scopeOf(deletes);
+                memory.take(2L * OBJECT_BYTES + entry.getSerializedSize());
+                formerDeletes.put(entry.getPath(), entry);
+            }
         });
         forEachLive(child, parent, file -> {
             Long formerSequence = unseen.remove(file.location());
@@ -97,6 +110,28 @@ final class ManifestDiff {
             }
         });
         unseen.keySet().forEach(location -> draft.addRemove(TablePaths.committable(table, location)));
+    }
+
+    /** By path, the delete files in the manifests that the compared snapshots dropped. Entries tell only where they apply. */
+    Map<String, FileEntry> formerDeletes() {
+        return formerDeletes;
+    }
+
+    private FileEntry scopeOf(DeleteFile file) {
+        String referenced = ContentFileUtil.referencedDataFileLocation(file);
+        return FileEntry.newBuilder()
+                .setKind(
+                        file.content() == FileContent.POSITION_DELETES
+                                ? FileKind.POSITION_DELETES
+                                : FileKind.EQUALITY_DELETES)
+                .setPath(TablePaths.committable(table, file.location()))
+                .setSpecId(file.specId())
+                .setPartition(Partitions.encode(layout.spec(file.specId()), file.partition()))
+                .setReferencedPath(referenced == null ? "" : TablePaths.committable(table, referenced))
+                .setRecordCount(file.recordCount())
+                .setDataSequenceNumber(Objects.requireNonNullElse(file.dataSequenceNumber(), 0L))
+                .setAddedSnapshot(Objects.requireNonNullElse(file.fileSequenceNumber(), 0L))
+                .build();
     }
 
     private FileEntry added(ContentFile<?> file, long snapshotId) {
@@ -133,7 +168,9 @@ final class ManifestDiff {
                                 != (manifest.content() == ManifestContent.DATA)) {
                             throw new IllegalArgumentException("it mixes data and delete files");
                         }
-                        action.accept(entry.file());
+                        if (!ConflictMarks.isMark(table, entry.file().location())) {
+                            action.accept(entry.file());
+                        }
                     }));
         }
     }

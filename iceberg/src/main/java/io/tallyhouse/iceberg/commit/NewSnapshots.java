@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.commit;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
+import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
@@ -130,6 +131,7 @@ final class NewSnapshots {
     /** Deletes reach the same rows as before only if all the table's files move together, so none may be kept. */
     private void renumber(SnapshotDraft.Builder draft, List<ManifestFile> discarded) {
         long files = discarded.stream()
+                .filter(manifest -> !ConflictMarks.listsMarks(manifest))
                 .mapToLong(manifest -> (long) manifest.addedFilesCount() + manifest.existingFilesCount())
                 .sum();
         if (draft.getRemoveCount() < files) {

@@ -88,12 +88,15 @@ final class Translation {
             edit.ifPresent(DefinitionEdit::requireClientsSpecIds);
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.setHoldsHead(true);
+            ManifestDiff diff =
+                    new ManifestDiff(table, layout, store, path -> lists.tailManifest(table, present, path), memory);
             commit.addAllSnapshots(snapshots.read(
-                    new ManifestDiff(table, layout, store, path -> lists.tailManifest(table, present, path), memory),
+                    diff,
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
             commit.getSnapshotsList().forEach(this::requireNoRowsBroughtBack);
+            new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
         }
         if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());

@@ -23,26 +23,28 @@ public record Lineage(
     static Lineage of(Snapshot snapshot) {
         OptionalLong restoredId = Summaries.restoredId(snapshot);
         boolean hasWriterMarker = snapshot.getSummaryMap().keySet().stream().anyMatch(WriterKeys::isOne);
-        boolean changesRows = snapshot.getOperation() != Operation.REPLACE;
-        boolean takesBackDeletes =
-                changesRows && snapshot.getAlias() == 0 && snapshot.getRemoved().getDeleteFiles() > 0;
-        boolean bringsBackRows = takesBackDeletes
+        boolean bringsBackRows = takesBackDeletes(snapshot)
                 || (restoredId.isPresent() && snapshot.getAdded().getDataFiles() > 0);
-        if (restoredId.isPresent() && escapesConflictChecks(snapshot)) {
-            // As after Iceberg's own rollback, a job that began in between then fails to find where it began.
-            return new Lineage(restoredId.getAsLong(), restoredId, true, hasWriterMarker, bringsBackRows);
-        }
-        // Its record of removed files goes with its parent, and a changelog would then have only what it added.
-        boolean removesRows = changesRows && snapshot.getRemoved().getDataFiles() > 0;
+        // Its record of removed files goes with its parent, and a changelog or a job would then see only what it added.
+        boolean removesRows = snapshot.getOperation() != Operation.REPLACE
+                && snapshot.getRemoved().getDataFiles() > 0;
         long parentId = snapshot.getView().getReplacesTable() ? 0 : SnapshotIds.parent(snapshot);
-        return new Lineage(parentId, restoredId, removesRows, hasWriterMarker, bringsBackRows);
+        return new Lineage(
+                parentId, restoredId, removesRows || changesDeletesUnseen(snapshot), hasWriterMarker, bringsBackRows);
     }
 
-    /** Engines look only for new deletes, not for those that went, or came back with their old numbers. */
-    private static boolean escapesConflictChecks(Snapshot restore) {
-        boolean changesDeletes =
-                restore.getRemoved().getDeleteFiles() + restore.getAdded().getDeleteFiles() > 0;
-        return changesDeletes
-                && restore.getTotals().getDataFiles() > restore.getAdded().getDataFiles();
+    /** Whether deletes went, or came back with their old numbers, while a data file that a job may have read stayed. */
+    public static boolean changesDeletesUnseen(Snapshot snapshot) {
+        boolean revivesDeletes = Summaries.restoredId(snapshot).isPresent()
+                && snapshot.getAdded().getDeleteFiles() > 0;
+        return (takesBackDeletes(snapshot) || revivesDeletes)
+                && snapshot.getTotals().getDataFiles() > snapshot.getAdded().getDataFiles();
+    }
+
+    /** An engine's commit drops only delete files that it replaces, or that apply to nothing. */
+    private static boolean takesBackDeletes(Snapshot snapshot) {
+        return snapshot.getOperation() != Operation.REPLACE
+                && snapshot.getAlias() == 0
+                && snapshot.getRemoved().getDeleteFiles() > 0;
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.iceberg.DeleteTargets;
 import io.tallyhouse.iceberg.LargeWork;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Patiently;
@@ -7,6 +8,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,17 +60,26 @@ final class Changes implements AutoCloseable {
                 .setThroughSnapshot(throughSnapshot)
                 .setLimit(PAGE_FILES);
         do {
-            if (files.get() > FEW_FILES) {
-                place.take();
-            }
-            FilePage page = step(() -> tables.changes(table, scan.build()));
-            files.addAndGet(page.getFilesCount());
+            FilePage page = page(() -> tables.changes(table, scan.build()));
             if (!page.getFilesList().stream().allMatch(visitor)) {
                 return false;
             }
             scan.setPageToken(page.getNextPageToken());
         } while (!scan.getPageToken().isEmpty());
         return true;
+    }
+
+    DeleteTargets targetsIn(long snapshotId) {
+        return new DeleteTargets(scan -> page(() -> tables.files(TableRef.byId(table), scan)), snapshotId);
+    }
+
+    private FilePage page(Patiently.Transfer<FilePage> read) {
+        if (files.get() > FEW_FILES) {
+            place.take();
+        }
+        FilePage page = step(read);
+        files.addAndGet(page.getFilesCount());
+        return page;
     }
 
     @Override

@@ -38,7 +38,7 @@ record Run(ManifestFile manifest, Position start, Set<String> removedPaths) {
     }
 
     static int liveFiles(ManifestFile manifest) {
-        return manifest.addedFilesCount() + manifest.existingFilesCount();
+        return ConflictMarks.listsMarks(manifest) ? 0 : manifest.addedFilesCount() + manifest.existingFilesCount();
     }
 
     int remainingFiles() {

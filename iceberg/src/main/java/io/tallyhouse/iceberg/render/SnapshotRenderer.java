@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.render;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhouse.iceberg.metadata.Lineage;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
@@ -78,6 +80,9 @@ final class SnapshotRenderer {
         if (continues && removesFiles(snapshot)) {
             writeRemovals();
         }
+        if (Lineage.changesDeletesUnseen(snapshot)) {
+            writeConflictMarks();
+        }
         // Newest first, as Iceberg's writers order them.
         List<ManifestFile> listed = AdditionsFirst.sorted(manifests.reversed(), snapshot.getId());
         StoredObject list = changes.step(() -> writeList(listed));
@@ -110,6 +115,15 @@ final class SnapshotRenderer {
                     rendition.forgottenRemovals(snapshot.getRemoved().getRecords() - found.getRecords());
             openFor(forgotten).deleted(forgotten);
         }
+        finishOpen();
+    }
+
+    private void writeConflictMarks() {
+        new ConflictMarks(table, snapshot, changes)
+                .write(
+                        () -> uploads.inBackground(renderings.newFile(table, ConflictMarks.NAME, ConflictMarks.SUFFIX)),
+                        data -> openFor(data).deleted(data),
+                        mark -> openFor(mark, () -> ConflictMarks.NAME).live(mark, snapshot.getId()));
         finishOpen();
     }
 
@@ -160,7 +174,7 @@ final class SnapshotRenderer {
             return;
         }
         Shelf shelf = Shelf.of(first.manifest());
-        OpenManifest<?> merged = start(shelf, first.start());
+        OpenManifest<?> merged = start(shelf, Run.namePrefix(first.start()));
         Iterator<InputFile> contents = runs.stream()
                 .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
                 .iterator();
@@ -210,20 +224,24 @@ final class SnapshotRenderer {
     }
 
     private OpenManifest<?> openFor(FileEntry entry) {
+        return openFor(entry, () -> Run.namePrefix(Position.of(entry)));
+    }
+
+    private OpenManifest<?> openFor(FileEntry entry, Supplier<String> namePrefix) {
         Shelf shelf = Shelf.of(entry);
         OpenManifest<?> manifest = open.get(shelf);
         if (manifest == null || manifest.isFull()) {
             if (manifest != null) {
                 finish(manifest);
             }
-            manifest = start(shelf, Position.of(entry));
+            manifest = start(shelf, namePrefix.get());
             open.put(shelf, manifest);
         }
         return manifest;
     }
 
-    private OpenManifest<?> start(Shelf shelf, Position start) {
-        OutputFile file = uploads.inBackground(renderings.newFile(table, Run.namePrefix(start), ".avro"));
+    private OpenManifest<?> start(Shelf shelf, String namePrefix) {
+        OutputFile file = uploads.inBackground(renderings.newFile(table, namePrefix, ".avro"));
         return OpenManifest.of(shelf, rendition, file, SnapshotIds.shown(snapshot), Map.of());
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
 import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.Lineage;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.Failure;
@@ -52,6 +53,7 @@ record Tails(Tables tables, Layouts layouts) {
         if (files < 0
                 || files > MAX_FILES
                 || SnapshotRenderer.removesFiles(snapshot)
+                || Lineage.changesDeletesUnseen(snapshot)
                 || !canContinue(series, snapshot.getSchemaId(), base)) {
             return Optional.empty();
         }

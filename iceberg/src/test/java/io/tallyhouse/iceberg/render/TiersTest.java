@@ -63,6 +63,7 @@ class TiersTest {
 
     private static Run run(int files) {
         GenericManifestFile manifest = new GenericManifestFile(AVRO_SCHEMA);
+        manifest.put(AVRO_SCHEMA.getField("manifest_path").pos(), "m.avro");
         manifest.put(AVRO_SCHEMA.getField("manifest_length").pos(), 100L * files);
         manifest.put(AVRO_SCHEMA.getField("added_files_count").pos(), files);
         manifest.put(AVRO_SCHEMA.getField("existing_files_count").pos(), 0);
