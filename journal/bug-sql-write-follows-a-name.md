@@ -13,8 +13,7 @@ checkpoint of its own, which a start-over keeps, so a worker that dies between t
 that gives another UUID, or none, is a 404. Turning the mismatch into a 404 only where it was noticed would have missed a
 swap during the pause between rounds.
 
-`DROP` and `RENAME` are one keyed request about a name, and look nothing up. They act on whatever has the name when that
-request is applied, once. A `CREATE OR REPLACE` that found nothing is bound to nothing, and replaces what it finds on its
+`DROP` and `RENAME` were [bound later](bug-sql-drop-follows-a-name.md). A `CREATE OR REPLACE` that found nothing is bound to nothing, and replaces what it finds on its
 next round.
 
 **Cost.** The checkpoint has a new field. A query that was begun before the upgrade is bound at its next lookup.

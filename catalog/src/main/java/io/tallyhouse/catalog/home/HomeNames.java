@@ -73,7 +73,7 @@ final class HomeNames implements Names {
             TableName name,
             Function<TableId, DefinitionChange> definition,
             Optional<RequestKey> key) {
-        return changes.run(tenant, reservation(tenant, kind, null, name, key), _ -> {
+        return changes.run(tenant, firstNaming(tenant, kind, name, key), _ -> {
             TableId table = allocate(tenant, HomeCommand.newBuilder().setTenant(tenant.id()));
             DefinitionChange first = definition.apply(table);
             return new Step(
@@ -89,7 +89,7 @@ final class HomeNames implements Names {
             TableName intended,
             Function<TableId, DefinitionChange> definition,
             Optional<RequestKey> key) {
-        HomeCommand.Builder reservation = reservation(tenant, Kind.TABLE, null, intended, key);
+        HomeCommand.Builder reservation = firstNaming(tenant, Kind.TABLE, intended, key);
         changes.rehearse(tenant, reservation);
         TableId table = allocate(tenant, reservation.clearReserve());
         DefinitionChange first = definition.apply(table);
@@ -121,7 +121,7 @@ final class HomeNames implements Names {
 
     /** The key gets the fingerprint that publishing would give it, so each finds the other's answer. */
     private Optional<TableId> bind(Tenant tenant, RequestKey key, NameBinding.Builder binding) {
-        HomeCommand.Builder command = reservation(tenant, Kind.TABLE, null, binding.getName(), Optional.of(key))
+        HomeCommand.Builder command = firstNaming(tenant, Kind.TABLE, binding.getName(), Optional.of(key))
                 .setBind(binding);
         HomeReply reply = settler.unblocked(
                 tenant.homeShard(),
@@ -134,10 +134,10 @@ final class HomeNames implements Names {
         if (staged.tenant() != tenant.id()) {
             throw Kind.TABLE.missing(name);
         }
-        return changes.run(tenant, reservation(tenant, Kind.TABLE, null, name, key), _ -> {
+        return changes.run(tenant, firstNaming(tenant, Kind.TABLE, name, key), _ -> {
             // It may just have been named by an earlier request with this key, whose answer then stands.
             if (lifecycle.naming(staged).version() != 0
-                    && !changes.rehearse(tenant, reservation(tenant, Kind.TABLE, null, name, key))
+                    && !changes.rehearse(tenant, firstNaming(tenant, Kind.TABLE, name, key))
                             .getReplayed()) {
                 throw Failure.CONFLICT.because("table " + staged + " is no longer staged");
             }
@@ -146,16 +146,17 @@ final class HomeNames implements Names {
     }
 
     @Override
-    public void rename(Tenant tenant, Kind kind, TableName from, TableName to, Optional<RequestKey> key) {
+    public void rename(
+            Tenant tenant, Kind kind, TableName from, Optional<TableId> meant, TableName to, Optional<RequestKey> key) {
         changes.run(
                 tenant,
-                reservation(tenant, kind, from, to, key),
+                reservation(tenant, kind, from, meant, to, key),
                 source -> renaming(Settler.table(tenant.id(), source)));
     }
 
     @Override
-    public void drop(Tenant tenant, Kind kind, TableName name, Optional<RequestKey> key) {
-        changes.run(tenant, reservation(tenant, kind, name, null, key), source -> {
+    public void drop(Tenant tenant, Kind kind, TableName name, Optional<TableId> meant, Optional<RequestKey> key) {
+        changes.run(tenant, reservation(tenant, kind, name, meant, null, key), source -> {
             TableId table = Settler.table(tenant.id(), source);
             return new Step(table, change -> lifecycle.drop(table, change.getNameVersion(), change.getDeadlineMs()));
         });
@@ -214,14 +215,25 @@ final class HomeNames implements Names {
         });
     }
 
+    private static HomeCommand.Builder firstNaming(Tenant tenant, Kind kind, TableName name, Optional<RequestKey> key) {
+        return reservation(tenant, kind, null, Optional.empty(), name, key);
+    }
+
     private static HomeCommand.Builder reservation(
-            Tenant tenant, Kind kind, @Nullable TableName from, @Nullable TableName to, Optional<RequestKey> key) {
+            Tenant tenant,
+            Kind kind,
+            @Nullable TableName from,
+            Optional<TableId> meant,
+            @Nullable TableName to,
+            Optional<RequestKey> key) {
         NameChange.Builder change =
                 NameChange.newBuilder().setTenant(tenant.id()).setIsView(kind == Kind.VIEW);
         if (from != null) {
             NameRules.check(from);
             change.setFrom(from);
         }
+        meant.ifPresent(
+                table -> change.getMeantBuilder().setShard(table.shard()).setSerial(table.serial()));
         if (to != null) {
             NameRules.check(to);
             change.setTo(to);

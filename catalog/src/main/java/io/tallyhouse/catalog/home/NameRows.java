@@ -29,10 +29,14 @@ final class NameRows {
         AccountRows.requireLive(tenant, rows);
         HomeReply.Builder reply = HomeReply.newBuilder();
         if (change.hasFrom()) {
+            Kind kind = change.getIsView() ? Kind.VIEW : Kind.TABLE;
             NameRow source = get(tenant, change.getIsView(), change.getFrom(), rows)
-                    .orElseThrow(() -> (change.getIsView() ? Kind.VIEW : Kind.TABLE).missing(change.getFrom()));
+                    .orElseThrow(() -> kind.missing(change.getFrom()));
             if (source.hasPending()) {
                 return blockedBy(source.getPending());
+            }
+            if (change.hasMeant() && !change.getMeant().equals(source.getTable())) {
+                throw kind.missing(change.getFrom());
             }
             reply.setTable(source.getTable());
         }

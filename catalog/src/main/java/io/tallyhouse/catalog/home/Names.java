@@ -65,9 +65,20 @@ public interface Names {
     /** Gives a staged table its first name. Returns the table that got it, now or by the first call with this key. */
     TableId publish(Tenant tenant, TableId staged, TableName name, Optional<RequestKey> key);
 
-    void rename(Tenant tenant, Kind kind, TableName from, TableName to, Optional<RequestKey> key);
+    /** @param meant one of the tenant's own; any other that has the name then counts as missing */
+    void rename(
+            Tenant tenant, Kind kind, TableName from, Optional<TableId> meant, TableName to, Optional<RequestKey> key);
 
-    void drop(Tenant tenant, Kind kind, TableName name, Optional<RequestKey> key);
+    default void rename(Tenant tenant, Kind kind, TableName from, TableName to, Optional<RequestKey> key) {
+        rename(tenant, kind, from, Optional.empty(), to, key);
+    }
+
+    /** @param meant as for a rename */
+    void drop(Tenant tenant, Kind kind, TableName name, Optional<TableId> meant, Optional<RequestKey> key);
+
+    default void drop(Tenant tenant, Kind kind, TableName name, Optional<RequestKey> key) {
+        drop(tenant, kind, name, Optional.empty(), key);
+    }
 
     /** The names in a namespace that sort above {@code after}. */
     Page<String> list(Tenant tenant, Kind kind, List<String> namespace, String after, int limit);

@@ -13,8 +13,10 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
+import java.util.Optional;
 
 /** Iceberg's routes that list, find, rename and drop tables and views. */
 public record NameRoutes(Names names, Paging paging) implements RouteSet {
@@ -52,10 +54,12 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
 
     private Response rename(Request request, Kind kind) {
         Fields body = new Fields(request.json());
+        TableName source = identifier(body.nested("source"));
         names.rename(
                 request.tenant(),
                 kind,
-                identifier(body.nested("source")),
+                source,
+                meant(request, kind, source),
                 identifier(body.nested("destination")),
                 request.requestKey());
         return Response.noContent();
@@ -63,8 +67,14 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
 
     /** Every drop purges, once nothing needs the files, so {@code purgeRequested} makes no difference. */
     private Response drop(Request request, Kind kind) {
-        names.drop(request.tenant(), kind, request.tableName(), request.requestKey());
+        TableName name = request.tableName();
+        names.drop(request.tenant(), kind, name, meant(request, kind, name), request.requestKey());
         return Response.noContent();
+    }
+
+    private static Optional<TableId> meant(Request request, Kind kind, TableName name) {
+        return request.query("table-uuid")
+                .map(uuid -> request.tenant().tableWithUuid(uuid).orElseThrow(() -> kind.missing(name)));
     }
 
     private static TableName identifier(Fields identifier) {

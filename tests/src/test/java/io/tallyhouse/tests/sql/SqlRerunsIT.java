@@ -209,6 +209,60 @@ class SqlRerunsIT extends SqlTest {
         assertRows("FROM v", "2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE t",
+                "DROP TABLE IF EXISTS t",
+                "DROP VIEW t",
+                "DROP VIEW IF EXISTS t",
+                "ALTER TABLE t RENAME TO u",
+                "ALTER TABLE IF EXISTS t RENAME TO u",
+                "ALTER VIEW t RENAME TO u",
+                "ALTER TABLE IF EXISTS t DROP COLUMN m"
+            })
+    void aDefinitionsRerunLeavesTheNextHolderOfItsNameAlone(String sql) {
+        String kind = sql.contains("VIEW") ? "VIEW" : "TABLE";
+        run("CREATE %s t AS SELECT 1 AS n, 2 AS m".formatted(kind));
+        TestEngine.Query query = engine.query(tenant, sql);
+        query.afterSaveBeforeCommit = SqlRerunsIT::die;
+        assertFails(UNAVAILABLE, "died", query::attempt);
+        run("ALTER %s t RENAME TO retired".formatted(kind));
+        run("CREATE %s t AS SELECT 3 AS n, 4 AS m".formatted(kind));
+
+        if (sql.contains("IF EXISTS")) {
+            query.finish();
+        } else {
+            assertFails(kind.equals("VIEW") ? NO_SUCH_VIEW : NO_SUCH_TABLE, "", query::finish);
+        }
+        assertRows("FROM t", "3|4");
+        assertRows("FROM retired", "1|2");
+    }
+
+    @Test
+    void aDropThatWasRefusedDoesNotLandOnceItsTableHasTheNameAgain() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        TestEngine.Query query = engine.query(tenant, "DROP TABLE t");
+        query.beforeCommit = () -> List.of("ALTER TABLE t RENAME TO retired", "CREATE TABLE t (n INTEGER)")
+                .forEach(this::run);
+        assertFails(NO_SUCH_TABLE, "", query::attempt);
+        List.of("DROP TABLE t", "ALTER TABLE retired RENAME TO t").forEach(this::run);
+
+        assertFails(NO_SUCH_TABLE, "", query::finish);
+        assertRows("FROM t", "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD m INTEGER", "RENAME TO u"})
+    void anAlterIfExistsThatADropOvertakesDoesNothing(String change) {
+        run("CREATE TABLE t (n INTEGER)");
+        TestEngine.Query query = engine.query(tenant, "ALTER TABLE IF EXISTS t " + change);
+        query.beforeCommit = () -> run("DROP TABLE t");
+
+        query.finish();
+        assertRows("SHOW TABLES");
+    }
+
     @Test
     void aCreationThatAnotherOvertakesStillReplacesOrYields() {
         for (String sql : List.of("TABLE t (n INTEGER)", "VIEW v AS SELECT 1 AS n")) {

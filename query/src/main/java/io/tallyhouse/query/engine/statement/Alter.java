@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Route;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
@@ -35,9 +36,13 @@ final class Alter {
         if (mayBeAbsent && !session.exists(name, isView)) {
             return Plan.NOTHING;
         }
-        if (isView || tokens.peek("RENAME TO")) {
-            return rename(session, name, tokens, isView);
-        }
+        Plan.Write alter = isView || tokens.peek("RENAME TO")
+                ? rename(session, name, tokens, isView)
+                : redefine(session, name, tokens);
+        return mayBeAbsent ? alter.ifExists() : alter;
+    }
+
+    private static Plan.Write redefine(Session session, TableIdentifier name, Tokens tokens) {
         Consumer<Draft> edit = edit(session, tokens);
         tokens.expectEnd();
         Tenant tenant = session.tenant();
@@ -49,20 +54,20 @@ final class Alter {
         });
     }
 
-    private static Plan rename(Session session, TableIdentifier from, Tokens tokens, boolean isView) {
+    private static Plan.Write rename(Session session, TableIdentifier from, Tokens tokens, boolean isView) {
         tokens.expect("RENAME TO");
         Name to = tokens.name();
         tokens.expectEnd();
-        return Plan.Write.of(Changes.post(
-                session.tenant().prefix().to(isView ? "views" : "tables", "rename"),
-                RenameTableRequest.builder()
-                        .withSource(from)
-                        .withDestination(
-                                to.isQualified()
-                                        ? session.newName(to)
-                                        : session.spellings(to, from.namespace())
-                                                .getLast())
-                        .build()));
+        Route route = session.tenant().prefix().to(isView ? "views" : "tables", "rename");
+        RenameTableRequest request = RenameTableRequest.builder()
+                .withSource(from)
+                .withDestination(
+                        to.isQualified()
+                                ? session.newName(to)
+                                : session.spellings(to, from.namespace()).getLast())
+                .build();
+        return new Plan.Write(
+                () -> Changes.post(session.bound(route, from, isView), request).build());
     }
 
     private static Consumer<Draft> edit(Session session, Tokens tokens) {

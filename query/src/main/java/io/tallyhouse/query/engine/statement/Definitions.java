@@ -8,6 +8,7 @@ import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 
 /** CREATE SCHEMA, and DROP. */
@@ -34,14 +35,14 @@ final class Definitions {
         Name name = tokens.name();
         tokens.expectEnd();
         Tenant tenant = session.tenant();
-        Route route = isView
-                ? Views.route(tenant, session.spelling(name, true))
-                : isTable ? tenant.route(session.spelling(name, false)) : tenant.route(session.namespace(name));
-        Change.Builder change = Changes.delete(route);
-        return Plan.Write.of(
-                mayBeAbsent
-                        ? Changes.tolerating(
-                                change, Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW, Failure.NO_SUCH_NAMESPACE)
-                        : change);
+        if (!isView && !isTable) {
+            Change.Builder change = Changes.delete(tenant.route(session.namespace(name)));
+            return Plan.Write.of(mayBeAbsent ? Changes.tolerating(change, Failure.NO_SUCH_NAMESPACE) : change);
+        }
+        TableIdentifier spelled = session.spelling(name, isView);
+        Route route = isView ? Views.route(tenant, spelled) : tenant.route(spelled);
+        Plan.Write drop = new Plan.Write(
+                () -> Changes.delete(session.bound(route, spelled, isView)).build());
+        return mayBeAbsent ? drop.ifExists() : drop;
     }
 }

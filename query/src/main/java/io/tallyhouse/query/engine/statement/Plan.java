@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.statement;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Change;
+import io.tallyhouse.query.engine.write.Changes;
 import java.util.function.Supplier;
 
 /** What is left of a statement once its inputs are ready. So far, nothing that anyone can see has changed. */
@@ -15,6 +16,14 @@ public sealed interface Plan {
     record Write(Supplier<Change> proposals) implements Plan {
         public static Write of(Change.Builder change) {
             return new Write(change::build);
+        }
+
+        /** The same, but it does nothing if its table or view is gone, however late that is seen. */
+        Write ifExists() {
+            return new Write(() -> Sources.ifPresent(proposals)
+                    .map(change -> Changes.tolerating(change.toBuilder(), Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW)
+                            .build())
+                    .orElse(Change.getDefaultInstance()));
         }
 
         /** It makes the statement start over. */

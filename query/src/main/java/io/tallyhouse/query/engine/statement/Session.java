@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.statement;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Route;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
@@ -154,11 +155,19 @@ public final class Session {
     }
 
     boolean exists(TableIdentifier name, boolean isView) {
-        return Sources.ifPresent(() -> tenant.rest()
-                        .get(
-                                isView
-                                        ? Views.route(tenant, name)
-                                        : tenant.route(name).to("head")))
-                .isPresent();
+        return Sources.ifPresent(() -> uuid(name, isView)).isPresent();
+    }
+
+    /** Binds the statement to what has the name. The route that it returns reaches no later holder of that name. */
+    Route bound(Route route, TableIdentifier name, boolean isView) {
+        binding.require(name, Optional.of(uuid(name, isView)), isView ? Failure.NO_SUCH_VIEW : Failure.NO_SUCH_TABLE);
+        return route.with("table-uuid", binding.uuid());
+    }
+
+    private String uuid(TableIdentifier name, boolean isView) {
+        JsonNode uuid = isView
+                ? tenant.rest().get(Views.route(tenant, name)).requiredAt("/metadata/view-uuid")
+                : tenant.rest().get(tenant.route(name).to("head")).required("table-uuid");
+        return uuid.asText();
     }
 }
