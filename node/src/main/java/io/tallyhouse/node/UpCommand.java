@@ -1,14 +1,15 @@
 package io.tallyhouse.node;
 
+import io.tallyhouse.node.client.LocalDirectory;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -23,8 +24,8 @@ final class UpCommand implements Subcommand {
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--dir", required = true, paramLabel = "D", description = "Holds the data, logs and cluster.json.")
-    Path directory;
+    @Mixin
+    LocalDirectory directory;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The size of a new cluster (default: 3).")
     Optional<Integer> nodes = Optional.empty();
@@ -44,13 +45,13 @@ final class UpCommand implements Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        for (ClusterFile.Entry node :
-                LocalCluster.startDetached(directory, nodes, port, settings).nodes()) {
+        for (ClusterFile.Entry node : LocalCluster.startDetached(directory.path(), nodes, port, settings)
+                .nodes()) {
             out.printf("%s  catalog %s  store %s  pid %d%n", node.id(), node.url(), node.s3Url(), node.pid());
         }
         out.printf(
                 "Each catalog address opens the console. The admin token is in %s%n",
-                directory.resolve(ClusterFile.NAME));
+                directory.path().resolve(ClusterFile.NAME));
         return 0;
     }
 }

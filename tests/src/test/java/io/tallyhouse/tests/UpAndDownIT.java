@@ -11,6 +11,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.PortRange;
+import io.tallyhouse.tests.client.Run;
 import io.tallyhouse.tests.harness.Events;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -124,7 +125,38 @@ class UpAndDownIT {
         Files.createDirectory(copy);
         Files.copy(directory.resolve("node1.properties"), copy.resolve("node1.properties"));
 
+        Files.copy(directory.resolve("cluster.json"), copy.resolve("cluster.json"));
+        Run.of("tenant create before --dir", copy).failsWith(4, "no node is running in " + copy);
+
         fail("cannot listen on 127.0.0.1:" + ports.first(), "up", "--dir", copy);
+
+        Run.of("tenant create after --dir", copy).failsWith(4, "no node is running in " + copy);
+        assertThat(succeed("tenant", "list", "--dir", directory)).isEmpty();
+    }
+
+    @Test
+    void upLeavesAStoppedClusterRunningForItsCure() throws IOException {
+        Path data = directory.resolve("node1");
+        Path backup = parent.resolve("backup");
+        succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
+        succeed("down", "--dir", directory);
+        assertThat(new ProcessBuilder("cp", "-a", data.toString(), backup.toString())
+                        .start()
+                        .onExit()
+                        .join()
+                        .exitValue())
+                .isZero();
+        succeed("up", "--dir", directory);
+        succeed("tenant", "create", "lost", "--dir", directory);
+        succeed("down", "--dir", directory);
+        Files.move(data, parent.resolve("newest"));
+        Files.move(backup, data);
+
+        fail("tallyhouse rebuild", "up", "--dir", directory);
+
+        Run.of("check --dir", directory).failsWith(4, "is stopped");
+        succeed("rebuild", "--confirm", "--dir", directory);
+        succeed("up", "--dir", directory);
     }
 
     @Test
@@ -168,13 +200,16 @@ class UpAndDownIT {
 
     @Test
     void oneNodeIsACluster() throws IOException {
-        succeed("up", "--dir", directory, "--nodes", 1, "--port", ports.first());
+        succeed("up", "--nodes", 1, "--port", ports.first());
         ClusterFile cluster = ClusterFile.read(directory);
         try (Tallyhouse client = connect(cluster)) {
             Tenant tenant = client.tenant(client.admin(cluster.adminToken()).createTenant("acme"));
             tenant.createNamespace(Events.NAMESPACE);
             assertThat(Events.create(tenant, "events").append(Events.rows(1))).isEqualTo(1);
         }
+        succeed("new-admin-token");
+        succeed("down");
+        assertThat(running(cluster)).isEmpty();
     }
 
     private static Tallyhouse connect(ClusterFile cluster) {
@@ -190,24 +225,23 @@ class UpAndDownIT {
                 .flatMap(Optional::stream);
     }
 
-    private static String succeed(Object... arguments) throws IOException {
+    private String succeed(Object... arguments) throws IOException {
         Outcome outcome = run(arguments);
         assertThat(outcome.exitCode()).as(outcome.output()).isZero();
         return outcome.output();
     }
 
-    private static void fail(String message, Object... arguments) throws IOException {
+    private void fail(String message, Object... arguments) throws IOException {
         Outcome outcome = run(arguments);
         assertThat(outcome.output()).contains(message).doesNotContain("\tat ");
         assertThat(outcome.exitCode()).isEqualTo(1);
     }
 
-    private static Outcome run(Object... arguments) throws IOException {
+    private Outcome run(Object... arguments) throws IOException {
         return runWith(List.of(JIT_FLAG), "", arguments);
     }
 
-    private static Outcome runWith(List<String> ownOptions, String nodesOptions, Object... arguments)
-            throws IOException {
+    private Outcome runWith(List<String> ownOptions, String nodesOptions, Object... arguments) throws IOException {
         List<String> command = new ArrayList<>(ownOptions);
         command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("io.tallyhouse.node.Main");
@@ -215,6 +249,7 @@ class UpAndDownIT {
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().put("TALLYHOUSE_JAVA_OPTS", "-Xms128m -Xmx1g -XX:TieredStopAtLevel=1 " + nodesOptions);
+        builder.environment().put("TALLYHOUSE_DIR", directory.toString());
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         return new Outcome(process.onExit().join().exitValue(), output);

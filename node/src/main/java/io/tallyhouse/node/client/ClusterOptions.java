@@ -5,6 +5,7 @@ import com.google.common.base.Strings;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -67,7 +68,7 @@ public final class ClusterOptions {
         }
         Optional<Path> local = directory();
         if (local.isPresent()) {
-            return ClusterFile.read(local.get()).nodes().stream()
+            return LocalCluster.running(local.get()).nodes().stream()
                     .map(ClusterFile.Entry::url)
                     .toList();
         }

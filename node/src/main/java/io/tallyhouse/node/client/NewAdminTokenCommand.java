@@ -2,10 +2,9 @@ package io.tallyhouse.node.client;
 
 import io.tallyhouse.node.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
         name = "new-admin-token",
@@ -16,12 +15,12 @@ public final class NewAdminTokenCommand extends ClientCommand {
     /** Nodes read their files every second. */
     private static final Duration FOLLOWED_WITHIN = Duration.ofSeconds(2);
 
-    @Option(names = "--dir", required = true, paramLabel = "D", description = "As given to `up`.")
-    Path directory;
+    @Mixin
+    LocalDirectory directory;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        LocalCluster.replaceAdminToken(directory);
+        LocalCluster.replaceAdminToken(directory.path());
         Thread.sleep(FOLLOWED_WITHIN);
         return 0;
     }

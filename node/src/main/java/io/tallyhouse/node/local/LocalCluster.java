@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.base.Stopwatch;
 import io.tallyhouse.cluster.ClusterNode;
 import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.node.config.NodeSettings;
 import io.tallyhouse.node.local.NodeProcesses.Lifetime;
@@ -34,6 +35,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_LIMIT = Duration.ofMinutes(3);
     /** A node with much to catch up on is left to finish while the cluster serves. */
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(1);
+
+    /** Nodes that start one after another can find a part stopped for a moment. */
+    private static final Duration STOPPAGE_LIMIT = Duration.ofSeconds(20);
 
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PORT_RELEASE_LIMIT = Duration.ofSeconds(5);
@@ -85,9 +89,20 @@ public final class LocalCluster implements AutoCloseable {
                         nodes.orElse(DEFAULT_NODES), free == null ? port.orElseThrow() : free.first(), settings);
             }
             LocalCluster cluster = new LocalCluster(layout, processes, () -> {});
-            cluster.up();
+            cluster.up(STOPPAGE_LIMIT);
             return cluster.description;
         }
+    }
+
+    /** Refuses a directory in which no node runs, since its addresses may be those of its copy, or of its original. */
+    public static ClusterFile running(Path directory) throws IOException {
+        ClusterFile cluster = ClusterFile.read(directory);
+        NodeProcesses processes = new NodeProcesses(Layout.in(directory), Lifetime.DETACHED, List.of());
+        if (cluster.nodes().stream().allMatch(node -> processes.find(node.id()).isEmpty())) {
+            throw Failure.UNAVAILABLE.because(
+                    "no node is running in %s; `tallyhouse up` starts them".formatted(directory));
+        }
+        return cluster;
     }
 
     /** As {@link #addNode}, for a cluster that outlives this process. */
@@ -158,26 +173,39 @@ public final class LocalCluster implements AutoCloseable {
         return nodes().getLast();
     }
 
-    /** Starts the nodes that are down and waits until all serve. If that fails, it stops those that it started. */
+    /** Starts the nodes that are down and waits until all serve. */
     public void up() throws IOException, InterruptedException {
+        up(START_LIMIT);
+    }
+
+    /** Nodes that run but do not serve are left running, because every cure for that needs them. */
+    private void up(Duration stoppageLimit) throws IOException, InterruptedException {
         Map<String, Long> startedAtLogByte = new HashMap<>();
-        long beganNanos = System.nanoTime();
+        Stopwatch waited = Stopwatch.createStarted();
+        Stopwatch stopped = Stopwatch.createStarted();
         describe();
         try (Readiness readiness = new Readiness(trust())) {
             for (; ; Thread.sleep(POLL)) {
-                startThoseDown(startedAtLogByte);
-                Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
-                Optional<String> obstacle = readiness.obstacle(description, waited.compareTo(CATCH_UP_LIMIT) < 0);
+                try {
+                    startThoseDown(startedAtLogByte);
+                } catch (IOException failure) {
+                    processes.stop(startedAtLogByte.keySet());
+                    throw failure;
+                }
+                Optional<Readiness.Obstacle> obstacle =
+                        readiness.obstacle(description, waited.elapsed().compareTo(CATCH_UP_LIMIT) < 0);
                 if (obstacle.isEmpty()) {
                     return;
                 }
-                if (waited.compareTo(START_LIMIT) > 0) {
-                    throw new IOException("%s; see the logs in %s".formatted(obstacle.get(), layout.directory()));
+                if (!obstacle.get().isStoppage()) {
+                    stopped.reset().start();
+                }
+                if (waited.elapsed().compareTo(START_LIMIT) > 0
+                        || stopped.elapsed().compareTo(stoppageLimit) > 0) {
+                    throw new IOException("%s%nThe nodes are left running, and their logs are in %s"
+                            .formatted(obstacle.get().reason(), layout.directory()));
                 }
             }
-        } catch (IOException failure) {
-            processes.stop(startedAtLogByte.keySet());
-            throw failure;
         }
     }
 
@@ -210,8 +238,8 @@ public final class LocalCluster implements AutoCloseable {
 
     // Repeated while waiting, because a node that was killed a moment ago may still have looked alive.
     private void startThoseDown(Map<String, Long> startedAtLogByte) throws IOException, InterruptedException {
+        List<String> down = new ArrayList<>();
         for (ClusterFile.Entry node : nodes()) {
-            Path log = layout.logFile(node.id());
             if (process(node.id()).isPresent()) {
                 continue;
             }
@@ -221,14 +249,17 @@ public final class LocalCluster implements AutoCloseable {
                 if (!startedAtLogByte.containsKey(node.id())) {
                     awaitFreePort(layout.config(node.id()));
                 }
-                Long logStart =
-                        startedAtLogByte.putIfAbsent(node.id(), log.toFile().length());
-                if (logStart != null) {
-                    throw new IOException(
-                            "%s did not start. From %s:%n%s".formatted(node.id(), log, tail(log, logStart)));
-                }
-                start(node.id());
+                down.add(node.id());
             }
+        }
+        // Only now, or a copy's node would join the original in the place of one that is down.
+        for (String node : down) {
+            Path log = layout.logFile(node);
+            Long logStart = startedAtLogByte.putIfAbsent(node, log.toFile().length());
+            if (logStart != null) {
+                throw new IOException("%s did not start. From %s:%n%s".formatted(node, log, tail(log, logStart)));
+            }
+            start(node);
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,11 +125,24 @@ final class NodeProcesses {
     }
 
     private boolean isNode(ProcessHandle process, String node) {
-        String arguments = " io.tallyhouse.node.Main node --config " + layout.configFile(node) + " ";
-        return process.info()
-                .commandLine()
-                .filter(line -> (line + " ").contains(arguments))
-                .isPresent();
+        List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+        return Collections.indexOfSubList(arguments, List.of("io.tallyhouse.node.Main", "node")) >= 0
+                && arguments.stream()
+                        .filter(argument -> argument.endsWith(node + ".properties"))
+                        .anyMatch(argument -> isInDirectory(process, argument.replaceFirst("^--config=", "")));
+    }
+
+    /** A node that was started by hand may have been given a link, or a relative path. */
+    private boolean isInDirectory(ProcessHandle process, String path) {
+        try {
+            return Path.of("/proc", Long.toString(process.pid()), "cwd")
+                    .resolve(path)
+                    .resolveSibling(".")
+                    .toRealPath()
+                    .equals(layout.directory());
+        } catch (IOException goneOrAnothers) {
+            return false;
+        }
     }
 
     /** Sized for the whole machine, each node's thread pools would wake one another more than they would work. */

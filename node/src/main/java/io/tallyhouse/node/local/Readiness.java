@@ -17,6 +17,9 @@ final class Readiness implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    /** @param isStoppage whether the cluster says that a part of it waits for an operator */
+    record Obstacle(String reason, boolean isStoppage) {}
+
     private final HttpClient http;
 
     Readiness(SSLContext trust) {
@@ -33,11 +36,18 @@ final class Readiness implements AutoCloseable {
      *
      * @param redundant whether every replica must have caught up, and not just a majority
      */
-    Optional<String> obstacle(ClusterFile cluster, boolean redundant) throws InterruptedException {
+    Optional<Obstacle> obstacle(ClusterFile cluster, boolean redundant) throws InterruptedException {
         for (ClusterFile.Entry node : cluster.nodes()) {
             try {
 
                 JsonNode status = JSON.readTree(get(node.url().resolve("/admin/v1/cluster"), cluster));
+                List<String> stopped = status.path("stopped")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList();
+                if (!stopped.isEmpty()) {
+                    return Optional.of(new Obstacle(String.join("\n", stopped), true));
+                }
                 boolean active = status.required("nodes")
                         .valueStream()
                         .anyMatch(member -> member.path("id").asText().equals(node.id())
@@ -51,10 +61,11 @@ final class Readiness implements AutoCloseable {
                         .map(shard -> shard.path("id").asText())
                         .toList();
                 if (!waiting.isEmpty()) {
-                    return Optional.of("%s finds shards %s not ready".formatted(node.id(), waiting));
+                    return Optional.of(
+                            new Obstacle("%s finds shards %s not ready".formatted(node.id(), waiting), false));
                 }
             } catch (IOException notYet) {
-                return Optional.of("%s does not serve: %s".formatted(node.id(), notYet));
+                return Optional.of(new Obstacle("%s does not serve: %s".formatted(node.id(), notYet), false));
             }
         }
         return Optional.empty();

@@ -38,7 +38,7 @@ public record Run(int exitCode, String out, String err) {
         return Json.read(lines().getLast().getBytes(UTF_8));
     }
 
-    void failsWith(int code, String message) {
+    public void failsWith(int code, String message) {
         assertThat(err).contains(message).doesNotContain("\tat ");
         assertThat(exitCode).isEqualTo(code);
     }
