@@ -1,13 +1,20 @@
-# A pinned query cannot read while its tenant's home shard has no leader (open)
+# A pinned query could not read while its tenant's home shard had no leader
 
 **Found by** a review of the manual (by a model), against the promise that a pinned query can read its files until it ends.
 
-**How it shows.** After 35 to 50 s without the home shard, a node refuses the tenant's requests, and the S3 port answers 503. The pin still holds the files, and reads work again once the shard has a leader.
+**How it showed.** After 35 to 50 s without the home shard, a node refused the tenant's requests, and the S3 port answered 503. Renewals were refused too, so the pin could lapse.
 
 **Cause.** A node trusts a tenant's credentials only for a lease, so that [a revocation](revocation.md) holds within a minute.
 
-**Why it is not fixed.** A node cannot tell a shard without a leader from one that it is cut off from, and that has just revoked the secret. It must either serve a revoked secret or delay a
-pinned read. The delay can be waited out, and rows that a revoked secret has read cannot be taken back. `access.lease-seconds` moves both limits together.
+**Wrong guess.** We first left it open, because a node cannot tell a shard without a leader from one that it is cut off from, and that has just revoked the secret. But the node need not
+tell. A read needs a majority of the store, and a renewal needs the table's shard, so a node that is really cut off serves neither.
 
-**Test.** `KeyringLeaseTest#aPinnedQueryKeepsItsAccessWhileTheHomeShardHasNoLeader` is expected to fail. It asks the lease what the S3 port asks, and runs no query. The test
-`aNodeThatIsCutOffStopsWithinAMinuteThoughAClockGoesBackOrSleeps` demands the opposite of the same inputs, which is the conflict.
+**Fix.** When the keyring cannot be read, reads of an object and the routes of an existing pin go by what the node last heard. After one failed read they do not wait for the
+next, which runs in the background. This covers all storage credentials, since an engine's come with a hold. Everything else is still refused.
+
+**Cost.** A revoked secret can go on reading the tables that it has credentials or pins for, on a node that has not heard of the revocation, and that reaches the store but not the home
+shard. A node that restarts has heard nothing. A node that is cut off finishes a download that it has begun. An access token still cannot be replaced during the outage, so
+renewals end with its hour; SQL's workers sign their own.
+
+**Tests.** `HomeOutageIT` pauses the only catalog node and reads a pinned file. `KeyringLeaseTest#aPinnedQueryKeepsItsAccessWhileTheHomeShardHasNoLeader` and
+`#anOutageGivesNoPinBackToATenantThatWasSuspended` cover the lease. `AccessIT#aNodeThatIsCutOffStopsHonouringWhatWasRevokedBehindItsBack` is unchanged.

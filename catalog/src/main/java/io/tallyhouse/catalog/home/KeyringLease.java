@@ -7,6 +7,7 @@ import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One tenant's keyring as this node last read it, trusted for a limited time from when it asked. Nobody tells a node
- * of a revocation: one that is cut off stops honouring all of the tenant's secrets.
+ * of a revocation: one that is cut off stops honouring all of the tenant's secrets, except for pinned reads.
  */
 final class KeyringLease {
     private static final Logger LOG = LoggerFactory.getLogger(KeyringLease.class);
@@ -28,12 +29,19 @@ final class KeyringLease {
     /** Short, so that a tenant is back soon after it is resumed. */
     private static final long SUSPENDED_TRUST_MS = 2_000;
 
+    /** For this long after a read has failed, pinned reads do not wait for the next. */
+    private static final Duration OUTAGE_TRUST = Duration.ofSeconds(10);
+
     /** @param number counts the reads that were begun */
     @SuppressWarnings("ArrayRecordComponent") // Searched on every request, and never compared.
     private record Reading(
             long number, long askedAtMs, long askedAtNanos, long lastSerial, long[] serials, boolean suspended) {
         boolean has(long serial) {
             return Arrays.binarySearch(serials, serial) >= 0;
+        }
+
+        boolean revokes(long serial) {
+            return serial <= lastSerial && !has(serial);
         }
     }
 
@@ -45,6 +53,10 @@ final class KeyringLease {
     private volatile long readsBegun;
     private volatile long distrustedThrough;
     private volatile long begunAtNanos;
+
+    /** Empty unless the latest read failed. */
+    private volatile OptionalLong failedAtNanos = OptionalLong.empty();
+
     private CompletableFuture<Reading> reading = CompletableFuture.completedFuture(last);
 
     KeyringLease(Supplier<Keyring> source, Duration trust, InstantSource clock, LongSupplier nanoTime) {
@@ -56,8 +68,9 @@ final class KeyringLease {
 
     void screen(long serial) {
         Reading known = last;
-        // A serial is never issued twice, so a revocation holds however old the news of it is.
-        if (serial <= known.lastSerial() && !known.has(serial)) {
+        // A rebuild can undo a revocation or a deletion, so that news grows old too.
+        if (known.revokes(serial) && trusts(known, ageMs(known))) {
+            renewIfDue(known);
             throw TenantPermits.revoked();
         }
         if (known.suspended() && trusts(known, ageMs(known))) {
@@ -67,13 +80,10 @@ final class KeyringLease {
 
     boolean isConfirmed(long serial) {
         Reading known = last;
-        long ageMs = ageMs(known);
-        if (!trusts(known, ageMs) || known.suspended() || !known.has(serial)) {
+        if (!trusts(known, ageMs(known)) || known.suspended() || !known.has(serial)) {
             return false;
         }
-        if (ageMs > trustMs * RENEWED_AFTER && nanoTime.getAsLong() - begunAtNanos > RETRY_MS * 1_000_000) {
-            var _ = read();
-        }
+        renewIfDue(known);
         return true;
     }
 
@@ -91,9 +101,33 @@ final class KeyringLease {
         }
     }
 
+    void confirmForPin(long serial) {
+        Reading known = last;
+        if (known.suspended() || known.revokes(serial)) {
+            confirm(serial);
+        } else if (failedAtNanos.stream().anyMatch(at -> nanoTime.getAsLong() - at < OUTAGE_TRUST.toNanos())) {
+            renewIfDue(known);
+        } else {
+            try {
+                confirm(serial);
+            } catch (RequestException refusal) {
+                if (refusal.failure() != Failure.UNAVAILABLE || failedAtNanos.isEmpty()) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
     /** A read that is under way may be from before the change, too. */
     synchronized void distrust() {
         distrustedThrough = readsBegun;
+    }
+
+    private void renewIfDue(Reading known) {
+        if ((failedAtNanos.isPresent() || ageMs(known) > trustMs * RENEWED_AFTER)
+                && nanoTime.getAsLong() - begunAtNanos > RETRY_MS * 1_000_000) {
+            var _ = read();
+        }
     }
 
     private boolean trusts(Reading known, long ageMs) {
@@ -142,8 +176,10 @@ final class KeyringLease {
                     KeyringRows.serials(keyring).sorted().toArray(),
                     keyring.getSuspension().getSuspended());
             last = fresh;
+            failedAtNanos = OptionalLong.empty();
             return fresh;
         } catch (RequestException failure) {
+            failedAtNanos = OptionalLong.of(nanoTime.getAsLong());
             LOG.debug("cannot read a keyring now: {}", failure.getMessage());
             throw Failure.UNAVAILABLE.because(
                     "this node cannot check the credential for now: " + failure.getMessage(), failure);

@@ -46,6 +46,11 @@ public final class TenantPermits implements Permits {
         public void confirm() {
             lease.confirm(serial);
         }
+
+        @Override
+        public void confirmForPin() {
+            lease.confirmForPin(serial);
+        }
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,7 +76,6 @@ class KeyringLeaseTest {
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirm(OLD));
     }
 
-    /** The S3 port asks this of the lease for every read, whether or not a pin holds the file. */
     @Test
     void aPinnedQueryKeepsItsAccessWhileTheHomeShardHasNoLeader() {
         lease.confirm(OLD);
@@ -86,7 +84,40 @@ class KeyringLeaseTest {
         };
         pass(60_000);
 
-        KnownBug.stillFails("cannot check the credential for now", () -> lease.confirm(OLD));
+        IntStream.range(0, 100).forEach(_ -> lease.confirmForPin(OLD));
+        assertThat(reads).hasValue(2);
+
+        home = () -> keyring(NEW);
+        pass(1000);
+        await().untilAsserted(() -> MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> lease.confirmForPin(OLD)));
+    }
+
+    @Test
+    void anOutageGivesNoPinBackToATenantThatWasSuspended() {
+        home = () -> keyring(OLD).toBuilder()
+                .setSuspension(Suspension.newBuilder().setSuspended(true))
+                .build();
+        MemoryHome.assertFails(Failure.FORBIDDEN, () -> lease.confirmForPin(OLD));
+        home = () -> {
+            throw Failure.UNAVAILABLE.because("no leader");
+        };
+
+        pass(60_000);
+
+        IntStream.range(0, 2).forEach(_ -> MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirmForPin(OLD)));
+    }
+
+    @Test
+    void aDeletionThatARebuildHasUndoneIsForgotten() {
+        home = () -> Keyring.newBuilder().setLastSerial(Long.MAX_VALUE).build();
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> lease.confirm(OLD));
+        home = () -> keyring(OLD);
+
+        pass(60_000);
+
+        lease.screen(OLD);
+        lease.confirm(OLD);
+        assertThat(lease.isConfirmed(OLD)).isTrue();
     }
 
     @Test

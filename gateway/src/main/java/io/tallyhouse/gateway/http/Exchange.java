@@ -107,7 +107,9 @@ final class Exchange {
 
     /** It may block. */
     void confirmCaller() {
-        if (permit != null) {
+        if (permit != null && route.isOfPin()) {
+            permit.confirmForPin();
+        } else if (permit != null) {
             permit.confirm();
         }
     }

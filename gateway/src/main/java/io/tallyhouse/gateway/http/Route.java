@@ -30,6 +30,11 @@ public record Route(
         OPERATOR
     }
 
+    /** Whether it serves a pin that has been taken already. */
+    boolean isOfPin() {
+        return template.startsWith(Routes.PREFIX + "/pins/");
+    }
+
     Route handledBy(Handler other) {
         return new Route(method, template, audience, role, standard, other, work);
     }

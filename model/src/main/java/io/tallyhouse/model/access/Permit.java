@@ -14,4 +14,10 @@ public interface Permit {
      * use. Long work should call it every few seconds.
      */
     void confirm();
+
+    /**
+     * The same for what a pinned query needs to go on, which must outlast the tenant's home shard. If this node cannot
+     * find out, it goes by what it last heard.
+     */
+    void confirmForPin();
 }

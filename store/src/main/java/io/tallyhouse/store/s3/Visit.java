@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.base.Throwables;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tallyhouse.admission.Pass;
@@ -14,6 +15,7 @@ import io.tallyhouse.admission.Work;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Permit;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -51,9 +53,12 @@ final class Visit {
         Throwable failure = null;
         try {
             Call call = authenticated == null ? authenticate() : authenticated;
-            call.caller().permit().confirm();
+            Permit permit = call.caller().permit();
+            // All credentials come with a pin or a hold. A node that is cut off reads nothing, for want of a majority.
+            Runnable confirm = readsObject(call) ? permit::confirmForPin : permit::confirm;
+            confirm.run();
             turn = Futures.await(admit(call));
-            exchange.moveBytesUnder(turn, call.caller().permit()::confirm);
+            exchange.moveBytesUnder(turn, confirm);
             dispatcher.run(requireNonNull(operation), call);
         } catch (IOException | RuntimeException | Error problem) {
             failure = problem;
@@ -98,6 +103,12 @@ final class Visit {
                 },
                 onLoop);
         return true;
+    }
+
+    private boolean readsObject(Call call) {
+        HttpMethod method = exchange.request().method();
+        return (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD))
+                && !call.target().key().isEmpty();
     }
 
     private Call authenticate() {

@@ -26,10 +26,10 @@ class RevocationTest {
     }
 
     @Test
-    void credentialsEndWithTheirSecretAndWaitWhileThatIsInDoubt() {
+    void credentialsEndWithTheirSecretAndOnlyReadObjectsWhileThatIsInDoubt() {
         front.seed(Front.KEY);
         S3Client once = front.client(
-                Front.credentials(Front.TABLE, Access.READ),
+                Front.credentials(Front.TABLE, Access.READ_WRITE),
                 options ->
                         options.overrideConfiguration(more -> more.retryStrategy(retries -> retries.maxAttempts(1))));
         Runnable read = () ->
@@ -37,7 +37,17 @@ class RevocationTest {
         read.run();
 
         front.permit.refuseWith(Failure.UNAVAILABLE);
-        Front.assertRefused(503, "SlowDown", read);
+        read.run();
+        Front.assertRefused(
+                503,
+                "SlowDown",
+                () -> once.listObjectsV2(
+                        request -> request.bucket(TableId.BUCKET).prefix(Front.KEY)));
+        Front.assertRefused(
+                503,
+                "SlowDown",
+                () -> once.deleteObject(
+                        request -> request.bucket(TableId.BUCKET).key(Front.KEY)));
         front.permit.refuseWith(Failure.UNAUTHENTICATED);
         Front.assertRefused(403, "AccessDenied", read);
     }

@@ -21,6 +21,13 @@ final class SwitchedPermit implements Permit {
     }
 
     @Override
+    public void confirmForPin() {
+        if (!refusal.equals(Optional.of(Failure.UNAVAILABLE))) {
+            confirm();
+        }
+    }
+
+    @Override
     public void confirm() {
         refusal.ifPresent(failure -> {
             throw failure.because("the catalog says no");
