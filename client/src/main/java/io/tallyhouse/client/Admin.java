@@ -64,7 +64,7 @@ public final class Admin {
 
     /** Sets the secret of the tenant's first credential. The old one stops working. */
     public TenantCredentials replaceSecret(String tenant) {
-        return Json.as(TenantCredentials.class, rest.send("POST", TENANTS.to(tenant, "secret"), null, Resend.NEVER));
+        return Json.as(TenantCredentials.class, rest.send("POST", TENANTS.to(tenant, "secret"), null, Resend.WITH_KEY));
     }
 
     public Access access(String tenant) {
@@ -73,11 +73,11 @@ public final class Admin {
 
     /** Within a minute no credential of the tenant works, on any port. It keeps all that it has. */
     public void suspend(String tenant) {
-        rest.send("POST", TENANTS.to(tenant, "suspend"), null, Resend.NEVER);
+        rest.send("POST", TENANTS.to(tenant, "suspend"), null, Resend.WITH_KEY);
     }
 
     public void resume(String tenant) {
-        rest.send("POST", TENANTS.to(tenant, "resume"), null, Resend.NEVER);
+        rest.send("POST", TENANTS.to(tenant, "resume"), null, Resend.WITH_KEY);
     }
 
     /** The operator's own acts, from the entry after this number. */
@@ -91,7 +91,7 @@ public final class Admin {
 
     /** A limit that is null stays as it is. Returns all three. */
     public Retention setRetention(String tenant, Retention changes) {
-        return Json.as(Retention.class, rest.send("PUT", TENANTS.to(tenant, "retention"), changes, Resend.NEVER));
+        return Json.as(Retention.class, rest.send("PUT", TENANTS.to(tenant, "retention"), changes, Resend.WITH_KEY));
     }
 
     /** The limits in force, by name, and those of them that an operator has set. */
@@ -103,7 +103,7 @@ public final class Admin {
 
     /** Zero puts a limit back to its default, and those left out stay. Every node follows within about a second. */
     public Limits changeLimits(String tenant, Map<String, Long> limits) {
-        return Json.as(Limits.class, rest.send("POST", TENANTS.to(tenant, "limits"), limits, Resend.NEVER));
+        return Json.as(Limits.class, rest.send("POST", TENANTS.to(tenant, "limits"), limits, Resend.WITH_KEY));
     }
 
     public Usage usage(String tenant) {
@@ -112,7 +112,7 @@ public final class Admin {
 
     /** Starts to remove all that the tenant has. That is complete when {@link #tenant} no longer finds it. */
     public void deleteTenant(String name) {
-        rest.send("DELETE", TENANTS.to(name), null, Resend.NEVER);
+        rest.send("DELETE", TENANTS.to(name), null, Resend.WITH_KEY);
     }
 
     /** Every tenant's queries that are queued or running. */

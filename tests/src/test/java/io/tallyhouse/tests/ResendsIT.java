@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.FormatMethod;
+import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -38,8 +39,12 @@ class ResendsIT {
 
     private record Keyed(URI url, String token, String body, String key) {
         HttpResponse<String> send() throws Exception {
+            return send("POST");
+        }
+
+        HttpResponse<String> send(String method) throws Exception {
             return RawHttp.send(
-                    "POST",
+                    method,
                     url,
                     Map.of(
                             "Authorization",
@@ -164,6 +169,52 @@ class ResendsIT {
                 .until(() -> CLUSTER.admin().tenant("resent").isEmpty());
         assertThat(create.send().statusCode()).isEqualTo(409);
         assertThat(CLUSTER.admin().tenant("resent")).isEmpty();
+    }
+
+    @Test
+    void aResentSuspensionOrDeletionUndoesNothingThatCameAfterIt() throws Exception {
+        Admin admin = CLUSTER.admin();
+        Keyed tooEarly = asOperator("/again", "");
+        assertThat(tooEarly.send("DELETE").statusCode()).isEqualTo(404);
+        admin.createTenant("again");
+        assertThat(tooEarly.send("DELETE").statusCode()).isEqualTo(404);
+
+        Keyed suspend = asOperator("/again/suspend", "");
+        Keyed resume = asOperator("/again/resume", "");
+        suspend.answer();
+        resume.answer();
+        suspend.answer();
+        assertThat(admin.tenant("again").orElseThrow().state()).isEqualTo("active");
+        admin.suspend("again");
+        resume.answer();
+        assertThat(admin.tenant("again").orElseThrow().state()).isEqualTo("suspended");
+
+        Keyed delete = asOperator("/again", "");
+        assertThat(delete.send("DELETE").statusCode()).isEqualTo(202);
+        await().atMost(TestCluster.PATIENCE).until(() -> admin.tenant("again").isEmpty());
+        assertThat(delete.send("DELETE").statusCode()).isEqualTo(202);
+        TenantCredentials next = admin.createTenant("again");
+        assertThat(delete.send("DELETE").statusCode()).isEqualTo(202);
+        suspend.answer();
+        assertThat(admin.tenant("again").orElseThrow().state()).isEqualTo("active");
+        assertThat(CLUSTER.client().tenant(next).namespaces(Namespace.empty())).isEmpty();
+    }
+
+    @Test
+    void aResentChangeOfLimitsOrRetentionUndoesNoLaterOne() throws Exception {
+        Admin admin = CLUSTER.admin();
+        Keyed limits = asOperator("/" + tenant.name() + "/limits", "{\"ddl\":5}");
+        Keyed retention = asOperator("/" + tenant.name() + "/retention", "{\"max-snapshots-to-keep\":5}");
+        limits.answer();
+        assertThat(retention.send("PUT").statusCode()).isEqualTo(200);
+        admin.changeLimits(tenant.name(), Map.of("ddl", 500L));
+        admin.setRetention(tenant.name(), new Admin.Retention(null, null, 500L));
+
+        limits.answer();
+        assertThat(retention.send("PUT").statusCode()).isEqualTo(200);
+
+        assertThat(admin.limits(tenant.name()).set()).containsEntry("ddl", 500L);
+        assertThat(admin.retention(tenant.name()).maxSnapshotsToKeep()).isEqualTo(500);
     }
 
     private Keyed setOwner(Table table, String owner) {

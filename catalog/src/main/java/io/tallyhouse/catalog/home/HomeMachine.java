@@ -60,11 +60,14 @@ public final class HomeMachine implements StateMachine {
             case REPLACE_SECRET ->
                 KeyRows.remember(command, RegistryRows.replaceSecret(command.getReplaceSecret(), rows), position, rows);
             case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);
-            case START_DELETION -> RegistryRows.startDeletion(command.getStartDeletion(), position, rows);
+            case START_DELETION ->
+                KeyRows.remember(command, RegistryRows.startDeletion(command, position, rows), position, rows);
             case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
-            case CHANGE_LIMITS -> LimitRows.change(command.getChangeLimits(), rows);
+            case CHANGE_LIMITS ->
+                KeyRows.remember(command, LimitRows.change(command.getChangeLimits(), rows), position, rows);
             case INSTALL_SECRET -> AccountRows.installSecret(command, position, rows);
-            case SUSPEND -> RegistryRows.suspend(command.getSuspend(), position, rows);
+            case SUSPEND ->
+                KeyRows.remember(command, RegistryRows.suspend(command.getSuspend(), position, rows), position, rows);
             case INSTALL_SUSPENSION -> KeyringRows.installSuspension(command, position, rows);
             case CREATE_CREDENTIAL ->
                 KeyRows.remember(command, KeyringRows.create(command, position, rows), position, rows);
@@ -73,7 +76,8 @@ public final class HomeMachine implements StateMachine {
             case REVOKE_CREDENTIAL ->
                 KeyRows.remember(command, KeyringRows.revoke(command, position, rows), position, rows);
             case AUDIT -> AuditRows.write(command, position, rows);
-            case SET_RETENTION -> AccountRows.setRetention(command, position, rows);
+            case SET_RETENTION ->
+                KeyRows.remember(command, AccountRows.setRetention(command, position, rows), position, rows);
             case ERASE -> AccountRows.erase(tenant, rows);
             case ALLOCATE ->
                 KeyRows.remember(command, AccountRows.allocate(tenant, command.getAllocate(), rows), position, rows);

@@ -29,7 +29,12 @@ record HomeShards(Groups groups, Duration keyLifetime) {
      * of a drop, need not say what is done to what.
      */
     static HomeCommand.Builder command(Tenant tenant, Optional<RequestKey> key, String verb, MessageLite subject) {
-        HomeCommand.Builder command = HomeCommand.newBuilder().setTenant(tenant.id());
+        return keyed(key, verb, subject).setTenant(tenant.id());
+    }
+
+    /** The same for the registry, whose keys outlive any tenant. */
+    static HomeCommand.Builder keyed(Optional<RequestKey> key, String verb, MessageLite subject) {
+        HomeCommand.Builder command = HomeCommand.newBuilder();
         key.ifPresent(given -> {
             Hasher fingerprint = Hashing.farmHashFingerprint64()
                     .newHasher()

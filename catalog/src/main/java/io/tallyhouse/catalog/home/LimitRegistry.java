@@ -1,10 +1,10 @@
 package io.tallyhouse.catalog.home;
 
-import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.LimitChange;
 import io.tallyhouse.catalog.home.proto.TenantLimits;
+import io.tallyhouse.model.catalog.RequestKey;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -21,9 +21,13 @@ public final class LimitRegistry {
     }
 
     /** Zero removes a limit, and those left out stay. Returns all that the tenant then has. */
-    public Map<String, Long> change(String tenant, Map<String, Long> limits) {
+    public Map<String, Long> change(String tenant, Map<String, Long> limits, Optional<RequestKey> key) {
         LimitChange.Builder change = LimitChange.newBuilder().setName(tenant).putAllLimits(limits);
-        return shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setChangeLimits(change))
+        // A map's bytes have no fixed order, and the key's fingerprint covers the limits already.
+        LimitChange subject = LimitChange.newBuilder().setName(tenant).build();
+        return shards.propose(
+                        HomeShards.REGISTRY,
+                        HomeShards.keyed(key, "change limits", subject).setChangeLimits(change))
                 .getLimits(0)
                 .getLimitsMap();
     }

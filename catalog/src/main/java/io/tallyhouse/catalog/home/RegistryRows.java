@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.home;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.Registration;
@@ -89,8 +90,12 @@ final class RegistryRows {
         return put(found.toBuilder().setState(Registration.State.ACTIVE), rows);
     }
 
-    static HomeReply startDeletion(String name, LogPosition position, WritableRows rows) {
-        Registration found = require(name, rows);
+    /** A command that has a tenant's id spares any other that has taken its name. */
+    static HomeReply startDeletion(HomeCommand command, LogPosition position, WritableRows rows) {
+        Registration found = require(command.getStartDeletion(), rows);
+        if (command.getTenant() != 0 && command.getTenant() != found.getTenant()) {
+            throw Failure.NOT_FOUND.because("another tenant has the name " + found.getName());
+        }
         if (found.getState() != Registration.State.DELETING) {
             ChoreRows.add(Chore.newBuilder().setDeleteTenant(found), 0, position, rows);
         }

@@ -72,7 +72,7 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                 } else {
                     deleted.add(home.getTenant());
                     if (registration != null && registration.getState() != Registration.State.DELETING) {
-                        tenants.delete(registration.getName());
+                        tenants.delete(registration);
                     }
                 }
             }

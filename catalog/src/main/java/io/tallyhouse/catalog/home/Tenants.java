@@ -89,11 +89,13 @@ public final class Tenants {
     }
 
     /** A suspended tenant keeps all that it has, and none of its credentials works. */
-    public Status setSuspended(String name, boolean suspended) {
-        Registration tenant = toRegistry(HomeCommand.newBuilder()
-                .setSuspend(Registration.newBuilder()
-                        .setName(name)
-                        .setSuspension(Suspension.newBuilder().setSuspended(suspended))));
+    public Status setSuspended(String name, boolean suspended, Optional<RequestKey> key) {
+        Registration wanted = Registration.newBuilder()
+                .setName(name)
+                .setSuspension(Suspension.newBuilder().setSuspended(suspended))
+                .build();
+        Registration tenant =
+                toRegistry(HomeShards.keyed(key, "suspend", wanted).setSuspend(wanted));
         finishing(() -> chores.spreadSuspension(tenant));
         return status(tenant);
     }
@@ -134,17 +136,29 @@ public final class Tenants {
     }
 
     /** Sets the default for all of the tenant's tables. A negative value leaves that limit as it is. */
-    public void setRetention(String name, Retention retention) {
+    public void setRetention(String name, Retention retention, Optional<RequestKey> key) {
         Registration tenant = RegistryRows.notDeleting(registration(name));
         shards.propose(
                 tenant.getHomeShard(),
-                HomeCommand.newBuilder().setTenant(tenant.getTenant()).setSetRetention(retention));
+                HomeShards.command(tenant(tenant), key, "set retention", retention)
+                        .setSetRetention(retention));
         finishing(() -> chores.spreadRetention(tenant.getHomeShard(), tenant.getTenant()));
     }
 
     /** On return every shard refuses the tenant. Removing what it had goes on in the background. */
-    public void delete(String name) {
-        Registration tenant = toRegistry(HomeCommand.newBuilder().setStartDeletion(name));
+    public void delete(String name, Optional<RequestKey> key) {
+        delete(HomeShards.keyed(
+                        key, "delete", Registration.newBuilder().setName(name).build())
+                .setStartDeletion(name));
+    }
+
+    /** {@code NOT_FOUND} if another tenant has its name by now. */
+    void delete(Registration tenant) {
+        delete(HomeCommand.newBuilder().setTenant(tenant.getTenant()).setStartDeletion(tenant.getName()));
+    }
+
+    private void delete(HomeCommand.Builder start) {
+        Registration tenant = toRegistry(start);
         finishing(() -> chores.advanceDeletion(tenant, 1));
     }
 

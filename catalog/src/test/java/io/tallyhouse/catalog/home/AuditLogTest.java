@@ -50,11 +50,11 @@ class AuditLogTest {
     void aSuspensionThatWasCutShortIsFinishedAndALateOneUndoesNoResumption() {
         Tenants tenants = cluster.home.tenants();
         String id = Client.id(cluster.tenant, Client.FIRST);
-        cluster.network.failing(2, Fault.DELAY, () -> tenants.setSuspended("acme", true));
+        cluster.network.failing(2, Fault.DELAY, () -> tenants.setSuspended("acme", true, Optional.empty()));
         cluster.sweepAfter(Duration.ofSeconds(10));
         MemoryHome.assertFails(Failure.FORBIDDEN, () -> tenants.authenticate(id, "secret of acme"));
 
-        tenants.setSuspended("acme", false);
+        tenants.setSuspended("acme", false, Optional.empty());
         cluster.network.delayed.forEach(Runnable::run);
 
         assertThat(tenants.authenticate(id, "secret of acme")).isPresent();

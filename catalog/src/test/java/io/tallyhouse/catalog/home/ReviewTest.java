@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -127,7 +128,7 @@ final class ReviewTest {
                 .findFirst()
                 .orElseThrow();
         List<Runnable> rebuilds = save(1);
-        tenants.delete(doomed.name());
+        tenants.delete(doomed.name(), Optional.empty());
         rebuildAndReview(rebuilds);
 
         assertFails(Failure.NOT_FOUND, () -> tenants.status(doomed.name()));
@@ -141,7 +142,7 @@ final class ReviewTest {
         List<Runnable> rebuilds = save(1);
         List<Tenant> surviving = new ArrayList<>();
         for (Tenant tenant : former) {
-            tenants.delete(tenant.name());
+            tenants.delete(tenant.name(), Optional.empty());
             Tenant next = tenants.create(tenant.name(), "another secret").tenant();
             if (next.homeShard() != HomeShards.REGISTRY) {
                 surviving.add(next);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
+import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,19 @@ class TenantsTest {
             MemoryRows rows = cluster.groups.rows(shard);
             assertThat(rows.keys()).noneMatch(key -> new String(rows.get(key), UTF_8).contains("a long secret"));
         }
+    }
+
+    @Test
+    void aDeletionOfOneTenantSparesTheNextOfItsName() {
+        Registration earlier = Registration.newBuilder()
+                .setName("globex")
+                .setTenant(tenants.named("acme").id())
+                .build();
+        tenants.create("globex", "one");
+
+        assertFails(Failure.NOT_FOUND, () -> tenants.delete(earlier));
+
+        assertThat(tenants.status("globex").state()).isEqualTo("active");
     }
 
     @Test
@@ -84,7 +99,7 @@ class TenantsTest {
     void retentionReachesOldShardsThroughTheSweeperAndNewOnesAtOnce() {
         List<TableId> tables = new ArrayList<>(List.of(cluster.create("old")));
         Retention three = Retention.newBuilder().setMaxSnapshots(3).build();
-        cluster.network.failing(2, Fault.CRASH, () -> tenants.setRetention("acme", three));
+        cluster.network.failing(2, Fault.CRASH, () -> tenants.setRetention("acme", three, Optional.empty()));
         cluster.sweepAfter(Duration.ofSeconds(10));
         assertThat(retainedOfTen(tables.getFirst())).isEqualTo(3);
 
@@ -102,7 +117,7 @@ class TenantsTest {
                         .namespaces()
                         .create(cluster.tenant, List.of("n" + i), Map.of(), MemoryHome.NO_KEY));
 
-        tenants.delete("acme");
+        tenants.delete("acme", Optional.empty());
 
         assertFails(Failure.FORBIDDEN, () -> cluster.create("u"));
         assertFails(Failure.FORBIDDEN, cluster::list);
@@ -138,7 +153,7 @@ class TenantsTest {
                 .setLifetimes(
                         Lifetimes.newBuilder().setRunMs(day).setResultMs(day).setKeyMs(day)));
 
-        tenants.delete("acme");
+        tenants.delete("acme", Optional.empty());
         cluster.sweepAfter(Duration.ofSeconds(10));
         assertThat(tenants.list("", 10).items()).hasSize(1);
         for (Query.Tidying step : List.of(Query.Tidying.RELEASE, Query.Tidying.ERASE)) {
@@ -156,7 +171,7 @@ class TenantsTest {
     @Test
     void aDeletionThatWasCutShortIsFinishedAndALateSecretRevivesNothing() {
         cluster.network.failing(2, Fault.DELAY, () -> tenants.replaceSecret("acme", "late"));
-        cluster.network.failing(2, Fault.CRASH, () -> tenants.delete("acme"));
+        cluster.network.failing(2, Fault.CRASH, () -> tenants.delete("acme", Optional.empty()));
 
         cluster.sweepAfter(Duration.ofSeconds(10));
         cluster.network.delayed.forEach(Runnable::run);

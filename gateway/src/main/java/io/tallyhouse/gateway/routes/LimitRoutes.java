@@ -49,7 +49,7 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
         Map<String, Long> changes = new HashMap<>();
         body.object().fieldNames().forEachRemaining(name -> changes.put(name, body.count(name)));
         var _ = Limit.byName(changes);
-        Map<String, Long> set = backend.home().limits().change(request.path("tenant"), changes);
+        Map<String, Long> set = backend.home().limits().change(request.path("tenant"), changes, request.requestKey());
         try {
             refresh();
         } catch (RequestException afterTheChange) {

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.catalog.home.Tenants;
 import io.tallyhouse.gateway.auth.ClientSecrets;
@@ -14,9 +15,12 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Retention;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The operator's routes for tenants. */
 public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits permits, Paging paging)
@@ -55,22 +59,36 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     private Response replaceSecret(Request request) {
         String name = request.path("tenant");
         String secret = secrets.make("replace " + name, request.requestKey().map(RequestKey::getKey));
-        return enrolled(permits.changing(tenants.named(name), () -> tenants.replaceSecret(name, secret)), secret);
+        return enrolled(changing(name, () -> tenants.replaceSecret(name, secret)), secret);
     }
 
     private Response setSuspended(Request request, boolean suspended) {
         String name = request.path("tenant");
         return Response.json(
-                Json.tree(permits.changing(tenants.named(name), () -> tenants.setSuspended(name, suspended))));
+                Json.tree(changing(name, () -> tenants.setSuspended(name, suspended, request.requestKey()))));
     }
 
     private Response delete(Request request) {
         String name = request.path("tenant");
-        return permits.changing(tenants.named(name), () -> {
-            tenants.delete(name);
+        return changing(name, () -> {
+            tenants.delete(name, request.requestKey());
             return Response.json(Json.tree(new Tenants.Status(name, "deleting")))
                     .status(202);
         });
+    }
+
+    /** The registry answers for a name that nobody has, too: it may know the request's key, and must keep its refusal. */
+    private <T> T changing(String name, Supplier<T> change) {
+        Tenant tenant;
+        try {
+            tenant = tenants.named(name);
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.NOT_FOUND) {
+                throw refusal;
+            }
+            return change.get();
+        }
+        return permits.changing(tenant, change);
     }
 
     private Response setRetention(Request request) {
@@ -83,7 +101,8 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
                             .setMaxAgeMs(body.optionalCount(MAX_AGE).orElse(UNCHANGED))
                             .setMinSnapshots(body.optionalCount(MIN_SNAPSHOTS).orElse(UNCHANGED))
                             .setMaxSnapshots(body.optionalCount(MAX_SNAPSHOTS).orElse(UNCHANGED))
-                            .build());
+                            .build(),
+                    request.requestKey());
         }
         return described(tenants.retention(name));
     }
