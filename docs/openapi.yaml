@@ -553,6 +553,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
         - $ref: '#/components/parameters/expected-uuid'
+        - name: trust-footer
+          in: query
+          description: The writer vouches for the file's statistics, so it is not decoded if every page has a checksum
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:
@@ -784,6 +788,8 @@ paths:
       tags: [admin]
       summary: Delete a tenant and all that it has
       security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
       responses:
         '202':
           description: The tenant is locked out and its removal has begun
@@ -1006,6 +1012,8 @@ paths:
       tags: [admin]
       summary: Lock a tenant out, and keep all that it has
       security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
       responses:
         '200':
           description: Every port follows within a minute
@@ -1018,6 +1026,8 @@ paths:
       tags: [admin]
       summary: End a suspension
       security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
       responses:
         '200':
           description: Every port follows within seconds
@@ -1039,6 +1049,8 @@ paths:
       tags: [admin]
       summary: Change the default retention of a tenant's tables. A limit that is left out stays as it is
       security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
         content:
           application/json:
@@ -1064,6 +1076,8 @@ paths:
       tags: [admin]
       summary: Change some of a tenant's limits; zero puts one back to its default
       security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
         content:
           application/json:

@@ -14,6 +14,10 @@ Rewriting every such file would have been one line, but costs more and breaks th
 process in the way of the Java client's small appends, whose pages have checksums.
 
 **Cost.** Files without checksums take a decoding, which was not measured, and now fall under its limits of 50 million values and 4 MB a row. The first on a node
-waits for a process to start. A file with checksums is still believed about its statistics, as a commit is.
+waits for a process to start.
 
-**Test.** `PostedFilesIT#aFileWithoutChecksumsIsDecodedBeforeItIsBelieved`.
+**The first fix stopped short.** It believed a file whose pages all had checksums, but those do not cover the footer, and Java's writers add them by default. Now every posted
+file is decoded, unless its sender says `trust-footer=true`. The Java client's `append` does, for the file that it has just written: its other way in is a commit, which
+is believed too. Dropping only the statistics would not do, since readers skip row groups by the footer, and the partition comes from it. Files with checksums now bear the cost above.
+
+**Test.** `PostedFilesIT#aFileWithoutChecksumsIsDecodedBeforeItIsBelieved` and `#checksumsDoNotVouchForAFootersStatistics`.

@@ -153,7 +153,8 @@ public final class Table {
             uploads.add(rows);
             Optional<byte[]> small = uploads.takeSmallFile();
             return small.isPresent()
-                    ? post(rest, small.get(), UUIDUtil.generateUuidV7()).snapshotId()
+                    ? post(rest, route.to("files").with("trust-footer", true), small.get(), UUIDUtil.generateUuidV7())
+                            .snapshotId()
                     : commit(Commit.append(uploads.finish()));
         } catch (IOException failed) {
             throw unwritable(failed);
@@ -165,11 +166,11 @@ public final class Table {
      * and key.
      */
     public Receipt appendFile(byte[] parquet, UUID key) {
-        return post(patient, parquet, key);
+        return post(patient, route.to("files"), parquet, key);
     }
 
-    private Receipt post(Rest caller, byte[] parquet, UUID key) {
-        JsonNode reply = caller.send("POST", route.to("files"), parquet, Resend.WITH_KEY, key);
+    private static Receipt post(Rest caller, Route files, byte[] parquet, UUID key) {
+        JsonNode reply = caller.send("POST", files, parquet, Resend.WITH_KEY, key);
         return new Receipt(snapshotId(reply), reply.required("rows").asLong());
     }
 

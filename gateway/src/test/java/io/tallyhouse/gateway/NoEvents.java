@@ -13,7 +13,7 @@ import java.util.Optional;
 /** Checks the table's name, as ingest does, and then refuses the events. */
 record NoEvents(Backend backend) implements EventSink, FileSink {
     @Override
-    public Receipt append(TableRef table, byte[] parquet, Optional<RequestKey> key) {
+    public Receipt append(TableRef table, byte[] parquet, boolean trustFooter, Optional<RequestKey> key) {
         backend.catalog().tables().head(table);
         throw Failure.INVALID.because("there is no file");
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.tests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
@@ -328,6 +329,21 @@ class PostedFilesIT {
                         .getFirst()
                         .nanValueCounts())
                 .containsEntry(4, 1L);
+    }
+
+    @Test
+    void checksumsDoNotVouchForAFootersStatistics() throws Exception {
+        Table table = Events.create(tenant, "t");
+        byte[] untrue = Events.parquet(7);
+        int footer = untrue.length
+                - 8
+                - ByteBuffer.wrap(untrue).order(ByteOrder.LITTLE_ENDIAN).getInt(untrue.length - 8);
+        String falsified = new String(untrue, footer, untrue.length - footer, ISO_8859_1).replace("event 7", "event 8");
+        ByteBuffer.wrap(untrue).put(footer, falsified.getBytes(ISO_8859_1));
+
+        table.appendFile(untrue, UUID.randomUUID());
+
+        assertThat(sql("SELECT count(*) FROM t WHERE name = 'event 7'")).isEqualTo("1");
     }
 
     @Test

@@ -69,10 +69,10 @@ public final class FileIngest implements FileSink, AutoCloseable {
     }
 
     @Override
-    public Receipt append(TableRef table, byte[] parquet, Optional<RequestKey> key) {
+    public Receipt append(TableRef table, byte[] parquet, boolean trustFooter, Optional<RequestKey> key) {
         List<RequestKey> keys = key.map(List::of).orElse(List.of());
         try {
-            return land(table, parquet, keys);
+            return land(table, parquet, trustFooter, keys);
         } catch (RequestException refusal) {
             if (refusal.failure() == Failure.UNAVAILABLE || refusal.failure() == Failure.UNKNOWN) {
                 throw refusal;
@@ -89,7 +89,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
         posted.close();
     }
 
-    private Receipt land(TableRef table, byte[] parquet, List<RequestKey> keys) {
+    private Receipt land(TableRef table, byte[] parquet, boolean trustFooter, List<RequestKey> keys) {
         Long known = writable.getIfPresent(table);
         long version = known == null ? allowWrites(table) : known;
         Stored stored = null;
@@ -97,7 +97,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
             TableLayout layout = catalog.tables().layout(table.id(), version);
             try {
                 if (stored == null || !stored.suits(layout)) {
-                    stored = store(table.id(), layout, posted.prepare(table.id(), layout, parquet));
+                    stored = store(table.id(), layout, posted.prepare(table.id(), layout, parquet, trustFooter));
                 }
                 return commit(table, layout, stored, keys);
             } catch (RequestException refusal) {

@@ -60,7 +60,7 @@ final class PostedFiles implements AutoCloseable {
         rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");
     }
 
-    List<NewObject> prepare(TableId table, TableLayout layout, byte[] content) {
+    List<NewObject> prepare(TableId table, TableLayout layout, byte[] content, boolean trustFooter) {
         String location = NewObject.newLocation(table, homeGroups.get());
         Optional<NewObject> whole = withFooter(
                         table,
@@ -68,7 +68,7 @@ final class PostedFiles implements AutoCloseable {
                         footer -> shape(table, layout, footer)
                                 .describe(footer, location)
                                 .map(file -> new Described(file, footer.hasChecksums())))
-                .flatMap(described -> described.hasChecksums()
+                .flatMap(described -> trustFooter && described.hasChecksums()
                         ? Optional.of(described.file())
                         : rewriters.run(
                                 table.tenant(),
