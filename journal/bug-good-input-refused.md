@@ -22,4 +22,4 @@ The CSV of 20 MiB, with 10 million cells and `create=true`, took 36 s in one run
 path, and the first reproduction of the bug, which waits 15 s, gave up on it.
 
 **Tests.** `PostedFilesIT#duckDbsLargestPagesAreRead`, `TextTest#aPostWhoseRowsDoNotFitInMemoryTogetherLandsWhole`,
-`IngestCommandIT#aPostUnderTheSizeLimitMayHaveAnyNumberOfCells`, `IngestCommandIT#partitionByIsAnOptionLikeTheOthers` and `NewColumnsTest#aNewTableIsPartitionedByTheDayOfItsEvents`. The last row has no test.
+`IngestCommandIT#aPostUnderTheSizeLimitMayHaveAnyNumberOfCells`, `IngestCommandIT#partitionByIsAnOptionLikeTheOthers` and `NewColumnsTest#aNewTableIsPartitionedByTheDayOfItsEvents`. The last row has `IngestCommandIT#theFormerLz4IsRefusedByName` and `#aMapWithoutValuesIsRefusedByName`.

@@ -22,6 +22,11 @@ Three things stay as they were, on purpose. A column that has the comment `JSON`
 5 and `"5"` are one text: telling them apart needs the quotes that were the bug. And the Java client cuts times to microseconds, because
 `OffsetDateTime.now()` has nanoseconds and refusing it would break most programs.
 
+The first two were looked at again, and no change was found that is not worse. If every string is stored as it is, every text is taken, and a number has none of its own.
+Quoting only the strings that look like JSON would change postcodes and ids that 0.2.0 stored bare, so one column would hold both spellings. Refusing them would make mixed
+events unloadable. Nothing is lost in a column of `JSON`, where the quotes are what tells the two apart; dropping them would give it the other's flaw, and mix two spellings too.
+So each comment keeps one of the two, and the manual says how to choose. `IngestCommandIT#aColumnOfJsonKeepsTheTypeOfAValueAndOneOfAnyValueItsText` shows both.
+
 **Cost.** In a new column of objects, a later plain string makes `props->>'key'` fail as malformed JSON, where it gave null; `json_valid` guards that.
 `append` refuses numbers that it used to round.
 

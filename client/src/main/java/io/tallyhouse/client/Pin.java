@@ -71,6 +71,11 @@ public final class Pin implements AutoCloseable {
         return closed.getCount() > 0 && System.nanoTime() - renewedAtNanos < lease.toNanos();
     }
 
+    /** As {@link #isHeld}, after asking the cluster, since someone else may have ended it since the last renewal. */
+    public boolean confirmHeld() {
+        return (isHeld() && tryToRenew()) || isHeld();
+    }
+
     public FileListing files() {
         return files(Expressions.alwaysTrue());
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 
 /** Conditions on rows, all of which must hold. */
 final class FilterOptions {
-    private static final Pattern COMPARISON = Pattern.compile("(.+?) *(<=|>=|!=|=|<|>) *(.*)", Pattern.DOTALL);
+    private static final Pattern COMPARISON = Pattern.compile("(.+?) *(<=|>=|!=|<>|==|=|<|>) *(.*)", Pattern.DOTALL);
 
     @Option(
             names = "--where",
@@ -46,8 +46,8 @@ final class FilterOptions {
         }
         Object value = value(parts.group(3), type, column);
         return switch (parts.group(2)) {
-            case "=" -> Expressions.equal(column, value);
-            case "!=" -> Expressions.notEqual(column, value);
+            case "=", "==" -> Expressions.equal(column, value);
+            case "!=", "<>" -> Expressions.notEqual(column, value);
             case "<" -> Expressions.lessThan(column, value);
             case "<=" -> Expressions.lessThanOrEqual(column, value);
             case ">" -> Expressions.greaterThan(column, value);

@@ -40,7 +40,7 @@ public final class PinCommand extends ClientCommand {
                 child.environment().put("TALLYHOUSE_PIN_ID", pin.id());
                 child.environment().put("TALLYHOUSE_SNAPSHOT_ID", Long.toString(pin.snapshotId()));
                 exitCode = child.start().waitFor();
-                if (exitCode == 0 && !pin.isHeld()) {
+                if (exitCode == 0 && !pin.confirmHeld()) {
                     throw Failure.EXPIRED.because(
                             "the pin could not be renewed until the command ended, so files that it read may have been deleted");
                 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -199,6 +201,39 @@ class CommandLineIT {
                                 "exit 4$TALLYHOUSE_SNAPSHOT_ID")
                         .exitCode())
                 .isEqualTo(41);
+    }
+
+    @Test
+    void aCommandWhosePinWasEndedUnderItHasNotSucceeded() throws IOException {
+        run("append web.views", file(HOME)).lines();
+        Path id = files.resolve("pin-id");
+        CompletableFuture<Run> pinned = CompletableFuture.supplyAsync(() -> Run.of(
+                "pin web.views --tenant " + tenant + " --dir",
+                CLUSTER.directory(),
+                "--",
+                "sh",
+                "-c",
+                "printf %s $TALLYHOUSE_PIN_ID >$0.new; mv $0.new $0; while [ -e $0 ]; do sleep 0.1; done",
+                id));
+        await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(id));
+
+        CLUSTER.admin().endPin(tenant, Files.readString(id));
+        Files.delete(id);
+
+        pinned.join().failsWith(1, "may have been deleted");
+    }
+
+    @Test
+    void otherLanguagesSpellingsOfAComparisonAreNotTakenForPartOfItsValue() throws IOException {
+        run("append web.views", file(HOME + "\n" + DOCS)).lines();
+
+        for (String condition : List.of("page<>/", "page==/docs")) {
+            assertThat(run("read web.views --where", condition).lines())
+                    .singleElement()
+                    .asString()
+                    .contains("/docs");
+        }
+        assertThat(run("read web.views --where", "page< >").lines()).hasSize(2);
     }
 
     @Test

@@ -18,8 +18,12 @@ import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -38,6 +42,9 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.Binary;
@@ -205,6 +212,58 @@ class IngestCommandIT {
                 .lines();
 
         assertThat(rows()).containsExactly("Record({\"plan\":\"pro\"}, null, null, 4611686018427387904)");
+    }
+
+    @Test
+    void theFormerLz4IsRefusedByName() throws Exception {
+        byte[] whole = Events.parquet(1);
+        int length = ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getInt(whole.length - 8);
+        int start = whole.length - 8 - length;
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(whole, start, length));
+        footer.row_groups.getFirst().columns.forEach(column -> column.meta_data.setCodec(CompressionCodec.LZ4));
+        ByteArrayOutputStream relabelled = new ByteArrayOutputStream();
+        Util.writeFileMetaData(footer, relabelled);
+        ByteBuffer.wrap(whole).put(start, relabelled.toByteArray());
+        Table table = Events.create(tenant, NAME.name());
+
+        ingest(Files.write(files.resolve("lz4.parquet"), whole), "--skip=0").failsWith(1, "LZ4, is not supported");
+        assertThatThrownBy(() -> table.appendFile(whole, UUID.randomUUID()))
+                .hasMessageContaining("LZ4, is not supported");
+    }
+
+    @Test
+    void aMapWithoutValuesIsRefusedByName() throws Exception {
+        MessageType type = MessageTypeParser.parseMessageType(
+                "message m { optional group seen (MAP) { repeated group key_value { required int32 key; } } }");
+        Path file = files.resolve("set.parquet");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(type)
+                .build()) {
+            writer.write(new SimpleGroup(type));
+        }
+
+        ingest(file, "--create").failsWith(1, "'seen' is a map without values");
+    }
+
+    @Test
+    void aColumnOfJsonKeepsTheTypeOfAValueAndOneOfAnyValueItsText() {
+        tenant.createTable(
+                NAME,
+                new Schema(
+                        optional(1, "j", Types.StringType.get(), "JSON"),
+                        optional(2, "a", Types.StringType.get(), "any value")));
+
+        tenant.events(NAME).post("{\"j\": 5, \"a\": 5} {\"j\": \"5\", \"a\": \"5\"}");
+
+        assertThat(rows()).containsExactly("Record(5, 5)", "Record(\"5\", 5)");
+        assertThat(tenant.queries()
+                        .in(Events.NAMESPACE.toString())
+                        .submit(
+                                "SELECT count(*) FILTER (a = '5'), count(*) FILTER (j->>'$' = '5'), count(DISTINCT json_type(j)) FROM t")
+                        .rows()
+                        .rows()
+                        .map(Object::toString))
+                .containsExactly("[2,2,2]");
     }
 
     @Test

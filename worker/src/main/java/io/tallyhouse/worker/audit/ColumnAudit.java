@@ -35,6 +35,9 @@ record ColumnAudit(Tables tables, ObjectStore store, TableId table, Findings fin
         try {
             stored = Footers.columns(store, file);
         } catch (RequestException unread) {
+            if (store.findIntact(List.of(file.key())).contains(Optional.of(file))) {
+                throw unread;
+            }
             // It has been collected meanwhile, or is damaged, which the audit of objects then reports.
             return Optional.empty();
         }

@@ -77,6 +77,16 @@ class AuditTest {
     }
 
     @Test
+    void doesNotPassAFileWhoseFooterItCouldNotRead() {
+        table.append(table.writer.bytes(new byte[100], 1));
+        warehouse.worker.calls.on("before read", () -> {
+            throw Failure.UNAVAILABLE.because("no holder answers");
+        });
+
+        assertThatThrownBy(this::found).hasMessageContaining("no holder answers");
+    }
+
+    @Test
     void findsAFileThatWasWrittenAgain() {
         FileEntry file = append(table);
         lose(key(file));
