@@ -4,8 +4,8 @@
 
 **Cause.** Addresses hold names, and the tab's history outlived the session.
 
-**Fix.** Each history entry records who visited it, and is emptied if somebody else comes to it. Signing out empties the present one. A page from the browser's back-forward cache is drawn again; that part has no test.
+**Fix.** Each history entry records who visited it, and is emptied if somebody else comes to it. Signing out empties the present one. A page from the browser's back-forward cache is drawn again.
 
 **Cost.** None. A shared address has no owner, and opens as before.
 
-**Test.** `test_console.py#test_the_next_to_sign_in_sees_none_of_the_last_ones_names`.
+**Test.** `test_console.py#test_the_next_to_sign_in_sees_none_of_the_last_ones_names` and `#test_a_page_from_the_back_forward_cache_shows_nothing_after_a_sign_out`.

@@ -439,18 +439,47 @@ def test_a_resent_statement_is_shown_as_the_earlier_run(console: Browser, tenant
 
 
 def test_query_never_names_another_namespaces_table(console: Browser, tenant: Tenant) -> None:
-    for levels in ["a.b"], ["a"], ["a", "b"]:
+    for levels in ["a.b"], ["a"], ["a", "b"], ["a", "b.c"]:
         tenant.call("POST", "namespaces", json={"namespace": levels})
-    for namespace in "a.b", "a%1Fb":
+    for namespace in "a.b", "a%1Fb", "a%1Fb.c":
         tenant.call("POST", f"namespaces/{namespace}/tables", json={"name": "t", "schema": SCHEMA})
 
-    console.driver.get(f"{tenant.url}/#sql?namespace=a.b&table=t")
+    console.driver.get(f"{tenant.url}/#sql?namespace=a%1Fb.c&table=t")
     console.sees("SQL cannot name", ".editor")
     assert editor_text(console) == ""
+    console.driver.get(f"{tenant.url}/#sql?namespace=a.b&table=t")
+    console.until(lambda: '"a.b"."t"' in editor_text(console))
+    console.press("Run")
+    console.sees("a.b", "[role=alert]")
     console.driver.get(f"{tenant.url}/#sql?namespace=a%1Fb&table=t")
     console.until(lambda: '"a"."b"."t"' in editor_text(console))
     console.press("Run")
     console.sees("0 rows", "[role=status]")
+
+
+@pytest.mark.parametrize("levels", [["v1.2"], ["a", "b", "c"]])
+def test_query_names_a_dotted_or_deep_namespace(console: Browser, tenant: Tenant, levels: list[str]) -> None:
+    for depth in range(len(levels)):
+        tenant.call("POST", "namespaces", json={"namespace": levels[: depth + 1]})
+    namespace = "%1F".join(levels)
+    tenant.call("POST", f"namespaces/{namespace}/tables", json={"name": "t", "schema": SCHEMA})
+
+    console.driver.get(f"{tenant.url}/#sql?namespace={namespace}&table=t")
+    console.until(lambda: '"t"' in editor_text(console))
+    console.press("Run")
+    console.sees("0 rows", "[role=status]")
+
+
+def test_a_page_from_the_back_forward_cache_shows_nothing_after_a_sign_out(console: Browser, tenant: Tenant) -> None:
+    console.script("window.cached = true")
+    console.driver.get(f"{tenant.url}/?elsewhere")
+    console.press("Sign out")
+    console.sees("Client secret", ".sign-in")
+
+    console.driver.back()
+
+    console.until(lambda: console.script("return window.cached"))
+    console.sees("Client secret", ".sign-in")
 
 
 def test_a_running_statement_is_not_started_again_after_a_visit_elsewhere(console: Browser, tenant: Tenant) -> None:

@@ -45,10 +45,12 @@ export function sqlEditor({ onEdit, onRun }) {
     submitted: (sql) => sql === area.value && replace(sql),
     offerSelect(namespace, table) {
       const levels = namespace.split(LEVEL_SEPARATOR);
-      if (levels.some((level) => level.includes("."))) {
-        show(note, h("footer", "SQL cannot name this table, since it takes a dot in a namespace's name for nesting."));
+      if (levels.length > 1 && namespace.includes(".")) {
+        show(note, h("footer", "SQL cannot name this table, since a level of its nested namespace has a dot."));
       } else {
-        const name = [...levels, table].map((part) => `"${part.replaceAll('"', '""')}"`).join(".");
+        // A name in a query has three parts at most.
+        const parts = levels.length > 2 ? [levels.join("."), table] : [...levels, table];
+        const name = parts.map((part) => `"${part.replaceAll('"', '""')}"`).join(".");
         offer(`SELECT *\nFROM ${name}\nLIMIT 100`);
       }
     },
