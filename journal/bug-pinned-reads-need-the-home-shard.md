@@ -17,4 +17,6 @@ shard. A node that restarts has heard nothing. A node that is cut off finishes a
 renewals end with its hour; SQL's workers sign their own.
 
 **Tests.** `HomeOutageIT` pauses the only catalog node and reads a pinned file. `KeyringLeaseTest#aPinnedQueryKeepsItsAccessWhileTheHomeShardHasNoLeader` and
-`#anOutageGivesNoPinBackToATenantThatWasSuspended` cover the lease. `AccessIT#aNodeThatIsCutOffStopsHonouringWhatWasRevokedBehindItsBack` is unchanged.
+`#anOutageGivesNoPinBackToATenantThatWasSuspended` cover the lease, and `TenantRoutesTest#onlyAPinsRoutesServeWhileTheHomeShardIsOutOfReach` the routes.
+`TenantRoutesTest#aTokenIsReplacedWhileTheHomeShardIsOutOfReach` is expected to fail: a token that renews itself unchecked would never end, so no fix was tried.
+`AccessIT#aNodeThatIsCutOffStopsHonouringWhatWasRevokedBehindItsBack` is unchanged.

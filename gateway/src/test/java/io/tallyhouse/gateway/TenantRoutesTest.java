@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class TenantRoutesTest extends GatewayTestBase {
@@ -81,6 +86,42 @@ class TenantRoutesTest extends GatewayTestBase {
         gateway.advance(Duration.ofSeconds(60));
 
         table.get("/head").refused(401, "revoked");
+    }
+
+    @Test
+    void onlyAPinsRoutesServeWhileTheHomeShardIsOutOfReach() {
+        table.append("a");
+        String pin = "/v1/acme/pins/"
+                + acme.caller
+                        .post(table.path() + "/pins", "{}")
+                        .ok()
+                        .get("pin-id")
+                        .asText();
+
+        loseTheHomeShard();
+
+        table.get("/head").refused(429, "cannot check the credential");
+        acme.caller.post(pin + "/renew", "{}").ok();
+        assertThat(acme.caller.get(pin + "/files").ok().findValuesAsText("file-path"))
+                .hasSize(1);
+    }
+
+    /** A pin that outlives its token's hour needs another for its renewals. */
+    @Test
+    void aTokenIsReplacedWhileTheHomeShardIsOutOfReach() {
+        loseTheHomeShard();
+
+        int status = gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status();
+
+        KnownBug.stillFails("429", () -> assertThat(status).isEqualTo(200));
+    }
+
+    private void loseTheHomeShard() {
+        ByteString toHome = ShardSection.HOME.address(ByteString.EMPTY);
+        gateway.use((request, delivery) -> request.startsWith(toHome)
+                ? CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("no leader"))
+                : delivery.get());
+        gateway.advance(Duration.ofMinutes(1));
     }
 
     @Test
