@@ -46,6 +46,11 @@
       <artifactId>RoaringBitmap</artifactId>
       <version>1.6.23</version>
     </dependency>
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
+    </dependency>
     <!-- Parquet's Java library needs Hadoop's Configuration. These two jars are shaded, so they clash with nothing. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

@@ -28,11 +28,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>2.0.3</version>
-    </dependency>
-    <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-catalog</artifactId>
       <version>${project.version}</version>

@@ -21,6 +21,12 @@ The check asks the Java reader whether it can read the file, and adds what that 
 Two neighbours were fixed with it. A restore that retyped a column did not raise the edition of the manifests, so later lists could build on bounds of the other type. And a SQL write looked for new required columns only at the top level; it now shares `TypeChanges.canReadFiles`.
 
 Such a table ignores upload receipts, and each of its commits reads the head and every new footer. That cost 2.6 ms of a 9.4 ms commit when it was measured for reused names, and was not measured again.
-Avro and ORC files are not opened, so one of a former type still lands, and `FormerTypesTest#soIsAnOrcFile` is expected to fail. Refusing those formats in such tables for good would stop every honest writer of them.
+
+Avro and ORC files were left out at first. Refusing those formats in such tables would have stopped every honest writer of them, so the commit now reads their schemas too, and refuses a file whose schema it cannot read.
+ORC's library would have been a large new dependency, and the formats' own readers trust the lengths in a file. So `OrcFooter` decodes only the types, and `AvroHeader` shares the bound on schemas that manifests have.
+It costs one or two reads for each such file, four files at a time, which was not measured. `SparkIT#aFileOfAColumnsFormerTypeIsRefusedInEachFormat` checks both on Spark's own files, with four of ORC's codecs.
+
+The Java client, and so `tallyhouse read`, was said to fail on ORC. It does refuse such a file, but said only "Format model is not registered". It now names the library that it lacks and the ways round it,
+as `DeletesContractIT#itRefusesAnOrcFileAndSaysWhatItLacks` shows.
 
 `FormerTypesTest` and `RestoredColumnsIT#aFileThatAReplacementOrARestoreOvertookIsRefused` show it.

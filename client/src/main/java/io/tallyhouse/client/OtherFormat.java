@@ -18,6 +18,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericDataUtil;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.formats.FormatModelRegistry;
+import org.apache.iceberg.formats.ReadBuilder;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.types.Type;
@@ -53,11 +54,18 @@ record OtherFormat(ListedFile listed, InputFile content, Schema table) implement
 
     CloseableIterable<StructLike> rows(Schema schema) {
         return CloseableIterable.transform(
-                FormatModelRegistry.<Record, Object>readBuilder(listed.file().format(), Record.class, content)
-                        .project(schema)
-                        .idToConstant(identityValues(schema))
-                        .build(),
+                reader().project(schema).idToConstant(identityValues(schema)).build(),
                 record -> Records.toRow(schema.asStruct(), record));
+    }
+
+    private ReadBuilder<Record, Object> reader() {
+        try {
+            return FormatModelRegistry.readBuilder(listed.file().format(), Record.class, content);
+        } catch (IllegalArgumentException noReader) {
+            throw new IllegalArgumentException(
+                    "it is ORC, and iceberg-orc is not on the class path; read the table with Spark or Trino, or have one of them rewrite it as Parquet",
+                    noReader);
+        }
     }
 
     /** A file need not store the columns that its partition gives. */

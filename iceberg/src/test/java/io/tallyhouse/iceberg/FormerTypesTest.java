@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -18,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.InternalData;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -33,6 +35,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -46,12 +49,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that was written for columns which the table no longer has must not land. */
 class FormerTypesTest {
     private static final Schema NUMBER = of(Types.IntegerType.get());
     private static final Schema TEXT = of(Types.StringType.get());
     private static final NestedField INNER = NestedField.optional(2, "a", Types.IntegerType.get());
+
+    private static final String ORC_INT = "03";
+    private static final String ORC_STRING = "07";
 
     private final Lake lake = new Lake();
     private TableRef table;
@@ -93,18 +100,36 @@ class FormerTypesTest {
         assertThatThrownBy(overtaken::commit).hasMessageContaining("code does not read as string");
     }
 
+    @ParameterizedTest
+    @MethodSource("replacements")
+    void soIsAnAvroFile(Schema before, Schema after) throws IOException {
+        create(before);
+        append(file(before)).commit();
+        AppendFiles overtaken = append(avroFile(before));
+        replaceWith(after);
+
+        assertThatThrownBy(overtaken::commit).hasMessageContaining("does not fit the table");
+        append(avroFile(lake.engine(table).schema())).commit();
+    }
+
     @Test
     void soIsAnOrcFile() throws IOException {
         create(NUMBER);
         append(file(NUMBER)).commit();
-        AppendFiles overtaken = append(DataFiles.builder(PartitionSpec.unpartitioned())
-                .withPath(lake.upload(table, "data/numbers.orc"))
-                .withFileSizeInBytes(1)
-                .withRecordCount(1)
-                .build());
+        AppendFiles overtaken = append(orcFile(ORC_INT));
         replaceWith(TEXT);
 
-        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(overtaken::commit));
+        assertThatThrownBy(overtaken::commit).hasMessageContaining("code does not read as string");
+        append(orcFile(ORC_STRING)).commit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".avro", ".orc"})
+    void soIsOneWhoseTypesCannotBeRead(String suffix) {
+        create(NUMBER);
+        replaceEmptyWith(TEXT);
+
+        assertThatThrownBy(append(upload(new byte[] {1, 2, 3}, suffix))::commit).hasMessageContaining("it is not");
     }
 
     @Test
@@ -250,11 +275,26 @@ class FormerTypesTest {
                 .putInt(bytes.size())
                 .array());
         bytes.write(ParquetFileWriter.MAGIC);
-        String path = "data/" + UUID.randomUUID() + ".parquet";
-        lake.store.put(TablePaths.key(table.id(), path), bytes.toByteArray());
+        return upload(bytes.toByteArray(), ".parquet");
+    }
+
+    private DataFile avroFile(Schema schema) throws IOException {
+        InMemoryOutputFile file = new InMemoryOutputFile();
+        InternalData.write(FileFormat.AVRO, file).schema(schema).build().close();
+        return upload(file.toByteArray(), ".avro");
+    }
+
+    /** A footer with a struct whose one field, "code", is of this kind, and a postscript with the footer's length. */
+    private DataFile orcFile(String kind) {
+        return upload(HexFormat.of().parseHex("220b080c1201011a04636f6465" + "220208" + kind + "0811" + "02"), ".orc");
+    }
+
+    private DataFile upload(byte[] bytes, String suffix) {
+        String path = "data/" + UUID.randomUUID() + suffix;
+        lake.store.put(TablePaths.key(table.id(), path), bytes);
         return DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(TablePaths.uri(table.id(), path))
-                .withFileSizeInBytes(bytes.size())
+                .withFileSizeInBytes(bytes.length)
                 .withRecordCount(1)
                 .build();
     }

@@ -15,6 +15,7 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -25,6 +26,7 @@ import io.tallyhouse.model.store.StoredObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -38,6 +40,9 @@ import org.apache.iceberg.SchemaParser;
  */
 record ColumnChecks(Tables tables, ObjectStore store) {
     private static final int FOOTERS_AT_ONCE = 32;
+
+    /** Their schemas take more memory to unpack and parse. */
+    private static final int OTHER_FORMATS_AT_ONCE = 4;
 
     /** Whether the commit needs {@link #checkAll}. Never blocks. */
     boolean concernAll(TableId table, Commit commit, boolean wasSentBack) {
@@ -76,11 +81,33 @@ record ColumnChecks(Tables tables, ObjectStore store) {
                     FileEntry.Builder file = files.get(found.getKey()).getFileBuilder();
                     rules.get().check(footer, file, TablePaths.uri(table, file.getPath()));
                 }));
+        IntStream.range(0, files.size())
+                .filter(index -> isAvroOrOrc(files.get(index).getFile())
+                        && mayHaveHadOtherTypes(rules.get().definition()))
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        OTHER_FORMATS_AT_ONCE,
+                        index -> reading(objects.get(index), object -> {
+                            FileEntry file = files.get(index).getFile();
+                            rules.get().checkTypes(store, object, file, TablePaths.uri(table, file.getPath()));
+                            return index;
+                        })))
+                .forEach(_ -> {});
+    }
+
+    private static boolean isAvroOrOrc(FileEntry file) {
+        return file.getKind() != FileKind.POSITION_DELETES
+                && !file.getFormat().isEmpty()
+                && file.getKeyMetadata().isEmpty();
     }
 
     private Optional<Footers.Stored> footer(StoredObject object) {
+        return reading(object, _ -> Footers.schema(store, object));
+    }
+
+    private static <T> T reading(StoredObject object, Function<StoredObject, T> read) {
         try {
-            return Footers.schema(store, object);
+            return read.apply(object);
         } catch (RequestException failed) {
             throw failed.failure() == Failure.NOT_FOUND
                     ? Failure.INVALID.because(
@@ -147,9 +174,17 @@ record ColumnChecks(Tables tables, ObjectStore store) {
                 return;
             }
             if (mayHaveHadOtherTypes(definition)) {
-                PartitionSpec spec = specs.getOrDefault(file.getSpecId(), PartitionSpec.unpartitioned());
-                new NewFileTypes(schema, columns).requireFit(footer.elements(), file.build(), spec, location);
+                new NewFileTypes(schema, columns)
+                        .requireFit(footer.elements(), file.build(), spec(file.getSpecId()), location);
             }
+        }
+
+        void checkTypes(ObjectStore store, StoredObject object, FileEntry file, String location) {
+            new NewFileTypes(schema, columns).requireFit(store, object, file, spec(file.getSpecId()), location);
+        }
+
+        private PartitionSpec spec(int id) {
+            return specs.getOrDefault(id, PartitionSpec.unpartitioned());
         }
     }
 }

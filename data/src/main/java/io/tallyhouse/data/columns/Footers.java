@@ -133,7 +133,7 @@ public final class Footers {
                 : Objects.toString(element.converted_type, "");
     }
 
-    private static byte[] read(ObjectStore store, StoredObject object, long offset, int length) {
+    public static byte[] read(ObjectStore store, StoredObject object, long offset, int length) {
         try (DataInputStream in = new DataInputStream(store.read(object, offset, length))) {
             byte[] range = new byte[length];
             in.readFully(range);

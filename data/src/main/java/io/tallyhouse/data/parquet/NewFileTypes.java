@@ -3,10 +3,15 @@ package io.tallyhouse.data.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.formats.StoredTypes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +50,33 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
                 entry.getColumnsList().forEach(this::requireNoNull);
             }
         } catch (IOException | RuntimeException unfit) {
-            throw Failure.INVALID.because(
-                    "file '%s' does not fit the table, whose columns may have been replaced since it was written: %s"
-                            .formatted(file, unfit.getMessage()),
-                    unfit);
+            throw refusal(file, unfit);
         }
+    }
+
+    /** For an Avro or ORC file. One whose types cannot be read is refused too. */
+    public void requireFit(ObjectStore store, StoredObject object, FileEntry entry, PartitionSpec spec, String file) {
+        boolean isData = entry.getKind() == FileKind.DATA;
+        try {
+            StoredTypes.read(store, object, FileEntries.format(entry))
+                    .requireReadAs(
+                            schema.asStruct(),
+                            field -> !isData || spec.identitySourceIds().contains(field.fieldId()));
+            if (isData) {
+                entry.getColumnsList().forEach(this::requireNoNull);
+            }
+        } catch (RequestException ofTheStore) {
+            throw ofTheStore;
+        } catch (IOException | RuntimeException unfit) {
+            throw refusal(file, unfit);
+        }
+    }
+
+    private static RequestException refusal(String file, Exception unfit) {
+        return Failure.INVALID.because(
+                "file '%s' does not fit the table, whose columns may have been replaced since it was written: %s"
+                        .formatted(file, unfit.getMessage()),
+                unfit);
     }
 
     /** Readers take a local time for UTC, and any bytes for text. */

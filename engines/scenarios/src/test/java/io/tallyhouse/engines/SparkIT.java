@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparkIT extends BatchEngineContract<Spark> {
     private static final String REWRITE =
@@ -115,6 +117,25 @@ class SparkIT extends BatchEngineContract<Spark> {
                 "CALL system.expire_snapshots(table => 'app.restored', older_than => TIMESTAMP '2100-01-01', retain_last => 3)");
         assertThat(table.snapshots()).hasSize(3);
         assertThat(engine.rows("restored")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"avro,gzip", "orc,zlib", "orc,zstd", "orc,snappy", "orc,lz4"})
+    void aFileOfAColumnsFormerTypeIsRefusedInEachFormat(String format, String codec) {
+        String name = format + "_" + codec;
+        String define = """
+                CREATE OR REPLACE TABLE %s (id BIGINT, code %s, at TIMESTAMP, local TIMESTAMP_NTZ, price DECIMAL(9, 2),
+                  raw BINARY, parts ARRAY<STRUCT<day: DATE>>, counts MAP<INT, DOUBLE>)
+                TBLPROPERTIES ('write.format.default' = '%s', 'write.%3$s.compression-codec' = '%s')
+                """;
+        String insert = "INSERT INTO %s (id, code) SELECT id, 7 FROM range(1)";
+        engine.sql(define, name, "INT", format, codec);
+
+        assertThatThrownBy(() ->
+                        engine.sqlOvertakenBy(() -> engine.sql(define, name, "STRING", format, codec), insert, name))
+                .hasMessageContaining("code does not read as string");
+        engine.sql(insert, name);
+        assertThat(engine.sql("SELECT code FROM %s", name)).containsExactly("7");
     }
 
     @Test

@@ -1,11 +1,10 @@
 package io.tallyhouse.iceberg.commit;
 
-import com.google.common.collect.Lists;
+import io.tallyhouse.data.formats.AvroHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.BinaryEncoder;
@@ -31,13 +30,10 @@ final class AvroShape {
     private final Schema schema;
     private final List<Fixed> bareValues = new ArrayList<>();
     private boolean fixedHasLength;
-    private long valuesLeft = MAX_SCHEMA_NODES;
+    private long valuesLeft;
 
     AvroShape(String schemaJson) {
-        schema = new Schema.Parser(NameValidator.NO_VALIDATION)
-                .setValidateDefaults(false)
-                .parse(schemaJson);
-        checkSchema(schema, 0);
+        schema = AvroHeader.parse(schemaJson, MAX_DEPTH, MAX_SCHEMA_NODES);
     }
 
     /**
@@ -82,20 +78,6 @@ final class AvroShape {
         }
         out.writeFixed(block, copied, block.length - copied);
         return copy.toByteArray();
-    }
-
-    private void checkSchema(Schema type, int depth) {
-        if (depth > MAX_DEPTH || --valuesLeft < 0) {
-            throw new IllegalArgumentException("its schema is too deep or too large");
-        }
-        List<Schema> children = switch (type.getType()) {
-            case RECORD -> Lists.transform(type.getFields(), Schema.Field::schema);
-            case UNION -> type.getTypes();
-            case ARRAY -> List.of(type.getElementType());
-            case MAP -> List.of(type.getValueType());
-            default -> List.of();
-        };
-        children.forEach(child -> checkSchema(child, depth + 1));
     }
 
     private void skip(Schema type, BinaryDecoder in) throws IOException {

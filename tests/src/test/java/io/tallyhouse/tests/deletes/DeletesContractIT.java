@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
@@ -243,6 +245,22 @@ class DeletesContractIT {
         edited.commit(edited.keys(eu, List.of("id", "region"), row(1L, "EU")), edited.positions(eu, 2, eu));
 
         assertThat(edited.clientRows()).containsExactly(EditedTable.record(REGIONS.asStruct(), row(2L, "EU")));
+    }
+
+    @Test
+    void itRefusesAnOrcFileAndSaysWhatItLacks() {
+        EditedTable edited = new EditedTable(CLUSTER, REGIONS, PartitionSpec.unpartitioned());
+        DataFile stored = edited.table
+                .write(List.of(EditedTable.record(edited.table.schema().asStruct(), row(1L, "EU"))))
+                .getFirst();
+        edited.commit(DataFiles.builder(edited.table.spec())
+                .copy(stored)
+                .withFormat(FileFormat.ORC)
+                .build());
+
+        assertThatThrownBy(edited::clientRows)
+                .isInstanceOf(RequestException.class)
+                .hasMessageContainingAll(stored.location(), "iceberg-orc");
     }
 
     @Test
