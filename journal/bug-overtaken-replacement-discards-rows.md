@@ -14,7 +14,20 @@ Such a request asserts nothing about `main`, and the catalog renumbered its snap
 The first snapshot's sequence number says which head the engine loaded. The catalog reads the snapshots since then, and answers 409 unless each is a rewrite or an empty append. One that has expired
 counts as a change. The commit is then a compare-and-swap on the head that was checked. A late copy is refused by the same rule, since its first landing is among those snapshots.
 
-A replacement with no snapshot says nothing of what it loaded, and has read no rows. It takes effect at its commit.
+A replacement with no snapshot removes `main` only if the table that it loaded had one. If not, it used to pass for a change of schema and keep the rows that had overtaken it. It now gets the same 409, as
+`EmptyReplacementIT#isRefusedIfTheTableWasEmpty` shows.
+
+## What is still open
+If that table did have rows, the replacement takes effect at its commit, and `EmptyReplacementIT#isRefusedIfTheTableHadRows` is expected to fail. We went through Iceberg's client for anything that tells of the load.
+
+| sign | why it does not serve |
+|---|---|
+| The request | `UpdateRequirements.forReplaceTable` asserts only the UUID and the highest ids. An overtaken request has the same body as a fresh one. |
+| The sender's last load | The client loads the table again just before it commits. |
+| A 409 if the table changed a moment ago | The client sends the same request again, which then lands. Refusing for longer would refuse an `INSERT` followed by a `REPLACE`. |
+| A token for each load, which the commit would bring back | Clients would keep and renew a session for each snapshot that they load. Not built. |
+
+Refusing every such replacement of a table with rows would stop plain use. The statement reads no rows, so its result is that of running it at its commit, and the rows stay in the history.
 
 ## The cost
 An engine's replacement of a busy table needs a gap between commits. So did SQL's `CREATE OR REPLACE TABLE`, which then [starved](bug-sql-replacement-starves.md). An overtaken replacement reads the later snapshots' rows.

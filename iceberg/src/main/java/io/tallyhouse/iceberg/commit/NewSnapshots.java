@@ -61,10 +61,13 @@ final class NewSnapshots {
                 ? Math.max(
                         0, listing.lastSequenceNumber() + 1 - added.getFirst().sequenceNumber())
                 : 0;
-        if (overtakenBy > 0
+        // A replacement that has no snapshot removes "main", unless the table that it loaded had none.
+        boolean loadedNoSnapshot = added.isEmpty() && !removesMain && request.replacesAnyHead();
+        if ((overtakenBy > 0 || loadedNoSnapshot)
                 && !request.discardsLaterRows()
                 && new LaterSnapshots(tables, listing)
-                        .mayHaveChangedRows(added.getFirst().sequenceNumber() - 1)) {
+                        .mayHaveChangedRows(
+                                loadedNoSnapshot ? 0 : added.getFirst().sequenceNumber() - 1)) {
             throw Failure.CONFLICT.because(
                     "Requirement failed: branch main has changed: rows were committed while the replacement was being written");
         }
