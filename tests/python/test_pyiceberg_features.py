@@ -176,3 +176,15 @@ def test_blind_appends_land_at_once_beside_busy_native_writers(table: NativeTabl
 
     assert ids_in(table.load()) == table.ids() == list(range(70))
     assert [snapshot.sequence_number for snapshot in table.load().snapshots()] == list(range(1, 71))
+
+
+def test_entries_without_statistics_can_be_inspected(table: NativeTable) -> None:
+    table.append(1)
+    removed = table.file_paths()
+    table.commit("overwrite", {"read-snapshot-id": 1, "add-files": [table.upload(2)], "remove-files": removed})
+
+    entries = table.load().inspect.entries().to_pylist()
+    assert {entry["status"]: [entry["data_file"]["file_path"]] for entry in entries} == {
+        1: table.file_paths(),
+        2: removed,
+    }

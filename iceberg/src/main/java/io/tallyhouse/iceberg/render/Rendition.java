@@ -64,7 +64,7 @@ final class Rendition {
         this.isWide = isWide;
         this.layout = layout;
         this.then = then;
-        this.files = new ContentFiles(table, this::spec);
+        this.files = ContentFiles.forManifests(table, this::spec);
         boolean differs = layout.specs().values().stream().anyMatch(this::isNarrowerThen)
                 || layout.measuredColumns().keySet().stream().anyMatch(this::wasFloat);
         this.mark = differs ? "-as" + then.schemaId() + (isWide ? "w" : "") : "";

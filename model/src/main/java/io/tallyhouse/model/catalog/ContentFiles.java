@@ -7,12 +7,15 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +26,32 @@ import org.jspecify.annotations.Nullable;
 public final class ContentFiles {
     private final String location;
     private final IntFunction<PartitionSpec> specs;
+    private final Function<FileEntry, Metrics> metrics;
     private final Map<Integer, DataBuilder> dataBuilders = new HashMap<>();
 
     public ContentFiles(TableId table, IntFunction<PartitionSpec> specs) {
+        this(table, specs, FileMetrics::toIceberg);
+    }
+
+    private ContentFiles(TableId table, IntFunction<PartitionSpec> specs, Function<FileEntry, Metrics> metrics) {
+        this.metrics = metrics;
         this.location = TablePaths.uri(table, "");
         this.specs = specs;
+    }
+
+    /** Its files' column sizes are empty and never null, or PyIceberg could not inspect their entries. */
+    public static ContentFiles forManifests(TableId table, IntFunction<PartitionSpec> specs) {
+        return new ContentFiles(table, specs, entry -> {
+            Metrics known = FileMetrics.toIceberg(entry);
+            return new Metrics(
+                    known.recordCount(),
+                    Objects.requireNonNullElse(known.columnSizes(), Map.of()),
+                    known.valueCounts(),
+                    known.nullValueCounts(),
+                    known.nanValueCounts(),
+                    known.lowerBounds(),
+                    known.upperBounds());
+        });
     }
 
     public ContentFile<?> of(FileEntry entry) {
@@ -41,7 +65,7 @@ public final class ContentFiles {
                 .withPath(location + entry.getPath())
                 .withFormat(FileEntries.format(entry))
                 .withFileSizeInBytes(entry.getSizeBytes())
-                .withMetrics(FileMetrics.toIceberg(entry))
+                .withMetrics(metrics.apply(entry))
                 .withSplitOffsets(splitOffsets(entry))
                 .withEncryptionKeyMetadata(keyMetadata(entry))
                 .withSortOrderId(entry.getSortOrderId())
@@ -55,7 +79,7 @@ public final class ContentFiles {
                 .withFormat(FileEntries.format(entry))
                 .withPartition(Partitions.values(spec, entry.getPartition()))
                 .withFileSizeInBytes(entry.getSizeBytes())
-                .withMetrics(FileMetrics.toIceberg(entry))
+                .withMetrics(metrics.apply(entry))
                 .withSplitOffsets(splitOffsets(entry))
                 .withEncryptionKeyMetadata(keyMetadata(entry));
         if (entry.getKind() == FileKind.EQUALITY_DELETES) {
