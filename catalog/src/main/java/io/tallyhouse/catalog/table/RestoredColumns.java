@@ -14,7 +14,6 @@ import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
-import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,14 +36,11 @@ import org.apache.iceberg.types.TypeUtil;
  * does not, so a restore across one brings back the snapshot's own columns, with partitioning that fits them.
  */
 record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot restored) {
-    private static final int SNAPSHOTS_PER_PAGE = 1_000;
-
     /** @param revived the files that the restore brings back to {@code head} */
     Optional<DefinitionChange> change(long head, RestoredFiles revived) {
         DefinitionPart own = schemaPart(restored.getSchemaId());
         Schema then = SchemaParser.fromJson(own.getJson());
-        if (!Definitions.isFromBeforeRedefinition(now.definition(), restored.getId())
-                && !showsReplacement(then, head)) {
+        if (!hasUnreadableColumn(then) && !Redefinitions.cameAfter(tables, table, now, restored.getId(), head)) {
             return Optional.empty();
         }
         List<PartitionSpec> specs =
@@ -86,24 +82,12 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
         return Optional.of(change.build());
     }
 
-    /** 0.1.0 did not note a replacement in the definition. */
-    private boolean showsReplacement(Schema then, long head) {
-        boolean isUnreadable = TypeUtil.indexById(then.asStruct()).values().stream()
+    /** 0.1.0 did not note a replacement in the definition, and the snapshot that shows it may have expired. */
+    private boolean hasUnreadableColumn(Schema then) {
+        return TypeUtil.indexById(then.asStruct()).values().stream()
                 .filter(field -> now.schema().findField(field.fieldId()) != null)
                 .anyMatch(
                         field -> !TypeChanges.canRead(field.type(), now.schema().findType(field.fieldId())));
-        Snapshot last = restored;
-        while (!isUnreadable && last.getId() < head) {
-            List<Snapshot> page = tables.snapshots(TableRef.byId(table), last.getId(), SNAPSHOTS_PER_PAGE);
-            if (page.isEmpty()) {
-                return false;
-            }
-            for (Snapshot snapshot : page) {
-                isUnreadable |= snapshot.getView().getReplacesTable() && snapshot.getSchemaId() != last.getSchemaId();
-                last = snapshot;
-            }
-        }
-        return isUnreadable;
     }
 
     /** A column that has been partitioned by in a wider type keeps that type, since later snapshots' partitions need it. */
