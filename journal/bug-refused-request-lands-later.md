@@ -36,4 +36,4 @@ One log entry for each keyed 400 or 409, and a row of up to 1 KB for the life of
 shard has no leader, such a request gets 429. There is one new command and one new kind of row. Speed was not measured.
 
 ## The tests
-`RefusalsTest`, `FinalAnswersIT`, `LostRacesTest` and `BatchingTest#aPostThatWasRefusedStaysRefusedAndFailsNoOtherInItsBatch`.
+`RefusalsTest`, `FinalAnswersIT` (for views too), `LostRacesTest` and `BatchingTest#aPostThatWasRefusedStaysRefusedAndFailsNoOtherInItsBatch`.

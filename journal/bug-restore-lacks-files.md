@@ -16,3 +16,4 @@ difference in memory, which was [another bug](bug-restore-exhausts-the-heap.md).
 **Cost.** A retry lists the whole difference again, while writers may be paused. It already staged all of it again. Not measured.
 
 **Test.** `RestoreTest.isExactThoughARemovalThatOvertakesItIsForgottenBeforeItsNextTry`, whose two cases failed before the fix in those two ways.
+`RestoreTest.triesAgainIfAListOfChangesHadAHole` is for the check of totals.

@@ -57,6 +57,27 @@ class FinalAnswersIT {
     }
 
     @Test
+    void aViewsReplacementThatWasRefusedStaysSoOnceItCouldLand() throws Exception {
+        Events.create(tenant, "t");
+        String version =
+                "{'version-id':%d,'timestamp-ms':1,'schema-id':0,'summary':{},'default-namespace':['app'],'representations':[{'type':'sql','dialect':'duckdb','sql':'SELECT %1$d'}]}";
+        assertLands(postTo(
+                "views",
+                "create",
+                "{'name':'v','schema':{'type':'struct','schema-id':0,'fields':[]},'properties':{},'view-version':%s}"
+                        .formatted(version.formatted(1))));
+        String replace = "{'updates':[{'action':'set-current-view-version','view-version-id':2}]}";
+        assertRefused(postTo("views/v", "k", replace), 400, "unknown version");
+        assertLands(postTo(
+                "views/v",
+                "add",
+                "{'updates':[{'action':'add-view-version','view-version':%s}]}".formatted(version.formatted(2))));
+
+        assertRefused(postTo("views/v", "k", replace), 400, "use a new key");
+        assertLands(postTo("views/v", "new", replace));
+    }
+
+    @Test
     void aPostThatCouldMakeNoTableStaysOutOfTheOneThatItsCorrectionMakes() throws Exception {
         String twoTimes = "{'opened':'2027-01-05T12:00:00Z','closed':'2027-01-05T13:00:00Z'}";
         assertRefused(post("/events?create=true", "k", twoTimes), 400, "partition-by");
@@ -122,9 +143,13 @@ class FinalAnswersIT {
     }
 
     private HttpResponse<String> post(String route, String key, String json) throws Exception {
+        return postTo("tables/t" + route, key, json);
+    }
+
+    private HttpResponse<String> postTo(String route, String key, String json) throws Exception {
         return RawHttp.send(
                 "POST",
-                CLUSTER.nodes().getFirst().url().resolve("/v1/" + tenant.name() + "/namespaces/app/tables/t" + route),
+                CLUSTER.nodes().getFirst().url().resolve("/v1/" + tenant.name() + "/namespaces/app/" + route),
                 Map.of("Authorization", List.of("Bearer " + tenant.token()), "Idempotency-Key", List.of(key)),
                 json.replace('\'', '"'));
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePages;
@@ -83,6 +84,26 @@ final class RestoreTest {
 
         assertRefused(Failure.EXPIRED, "pin", () -> restore(tagged));
         assertThat(table.head().getSnapshotId()).isEqualTo(2);
+    }
+
+    @Test
+    void triesAgainIfAListOfChangesHadAHole() {
+        long tagged = tag(table.append(table.data("a"), table.data("b"), table.data("kept")));
+        remove("a", "b");
+        AtomicBoolean holed = new AtomicBoolean();
+        node.alterReply = reply -> {
+            if (reply.getEncodedFiles().getFilesCount() != 2 || holed.getAndSet(true)) {
+                return reply;
+            }
+            TableReply.Builder shorter = reply.toBuilder();
+            shorter.getEncodedFilesBuilder()
+                    .clearFiles()
+                    .addFiles(reply.getEncodedFiles().getFiles(0));
+            return shorter.build();
+        };
+
+        assertThat(table.paths(restore(tagged))).containsExactlyInAnyOrder("a", "b", "kept");
+        assertThat(holed).isTrue();
     }
 
     private static int additions(ByteString part) {

@@ -9,12 +9,14 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.replication.Groups;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Another node's way to the same shards, which lets a test see or overtake each of its commands. */
 final class WatchedCatalog {
     final Catalog catalog;
     private Consumer<TableCommand> onCommand = _ -> {};
     Consumer<TableReply> onReply = _ -> {};
+    UnaryOperator<TableReply> alterReply = reply -> reply;
 
     WatchedCatalog(MemoryCatalog memory) {
         Groups groups = Reflection.newProxy(Groups.class, (_, method, arguments) -> {
@@ -23,7 +25,10 @@ final class WatchedCatalog {
             }
             Object result = method.invoke(memory.groups(), arguments);
             if (result instanceof CompletableFuture<?> reply && !reply.isCompletedExceptionally()) {
-                onReply.accept(TableReply.parseFrom((ByteString) reply.join()));
+                TableReply parsed = TableReply.parseFrom((ByteString) reply.join());
+                onReply.accept(parsed);
+                return CompletableFuture.completedFuture(
+                        alterReply.apply(parsed).toByteString());
             }
             return result;
         });
