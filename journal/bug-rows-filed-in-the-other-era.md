@@ -12,4 +12,8 @@ In such a table, `t < x` reads the entries of all later years or months, and jud
 ## What is still open
 
 An engine that reads manifests still misses these rows, and the others that 0.1.0 misfiled. It trusts the one partition that an entry has, and no partition is true of such a file. Showing the file under a spec with no fields would part it from its delete files, and bring deleted rows back.
-Only a rewrite can cure it, and compaction does not split a file between partitions, so that is left to the `UPDATE` that the changelog gives. `MixedErasTest#soDoesAnEngineThatReadsManifests` is expected to fail.
+Only a rewrite can cure it, and compaction does not split a file between partitions, so that is left to the `UPDATE` that the changelog gives.
+
+We looked again at having compaction do it, and built nothing. It visits only partitions that have changed, so it would need a stored cursor over every old table. The shard lets a rewrite pass an equality delete because the rows stay in their
+partition, so a move would need a new rule there too. And an engine would still miss the rows until that turn, and for good in earlier snapshots. Refusing to render such a snapshot would shut engines out of the whole table for one row.
+ `MixedErasTest#soDoesAnEngineThatReadsManifests` is expected to fail.
