@@ -1,4 +1,4 @@
-# Flight's bearer token holds the secret, and does not expire (open)
+# Flight's bearer token holds the secret, and does not expire
 
 **Found by** a review of [the query service's design](query-service.md) (by a model).
 
@@ -6,7 +6,10 @@
 
 **Cause.** The stock JDBC driver never refreshes its token, so an ordinary one would end each connection after an hour.
 
-**Why it is not fixed.** Sealing the token with a key that all nodes share would hide the secret, and is the fix to make. It would still not expire. We did not build it. A client that signs in with an
-access token gives Flight no secret.
+**Fix.** The token holds the sign-in and an end time, sealed with AES-GCM under a key that is derived from the cluster's secret. Any node opens it, also after a
+restart, which a table of sessions would not allow. It lasts `flight.sign-in-seconds`, a week. Only the start of a call checks it, so a long query is not cut.
+It still ends with its secret.
 
-**Test.** `FlightSqlIT#theBearerTokenOfASignInDoesNotRevealTheSecret` is expected to fail. No test waits for the token to expire.
+**Cost.** A connection that is older than a week must be made again, and so must one from before the upgrade.
+
+**Test.** `FlightSqlIT#theBearerTokenOfASignInDoesNotRevealTheSecret`, and `SignInTokensTest` for expiry and for changed tokens. No ADBC client was run.

@@ -13,6 +13,7 @@ import io.tallyhouse.model.DiskProbe;
 import io.tallyhouse.node.config.NodeConfig;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
+import io.tallyhouse.query.flight.SignInTokens;
 import io.tallyhouse.query.service.Queries;
 import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.transport.Tls;
@@ -41,6 +42,8 @@ final class NodeQueries implements AutoCloseable {
                 ? Optional.of(new FlightPort(
                         address.get(),
                         self,
+                        new SignInTokens(
+                                security.cluster(), config.settings().get(QuerySettings.FLIGHT_SIGN_IN), clock),
                         security.tls()::http2Context,
                         config.settings().get(QuerySettings.FLIGHT_CONNECTIONS)))
                 : Optional.empty();

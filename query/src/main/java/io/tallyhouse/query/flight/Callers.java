@@ -24,13 +24,16 @@ import org.apache.arrow.flight.auth2.CallHeaderAuthenticator;
 
 /** Signs callers in, by client id and secret or by access token. Each call's HTTP requests are checked again. */
 final class Callers implements CallHeaderAuthenticator {
-    /** Drivers never refresh the bearer token that the handshake gives them, so ours wraps what they signed in with. */
-    private static final String WRAPPED_SECRET = "basic.";
+    /** A call's peer identity, which never leaves the node, is one of these and then the credential. */
+    private static final String BY_SECRET = "secret ";
+
+    private static final String BY_TOKEN = "token ";
 
     private static final int MAX_CALLERS = 10_000;
     private static final int MAX_HEADER_CHARS = 2048;
 
     private final Tallyhouse house;
+    private final SignInTokens tokens;
     private final Consumer<String> onCall;
     private final Cache<String, Tenant> signedIn = Caffeine.newBuilder()
             .maximumSize(MAX_CALLERS)
@@ -38,7 +41,8 @@ final class Callers implements CallHeaderAuthenticator {
             .build();
 
     /** @param onCall is told the tenant's name within each call that has signed in */
-    Callers(Tallyhouse house, Consumer<String> onCall) {
+    Callers(Tallyhouse house, SignInTokens tokens, Consumer<String> onCall) {
+        this.tokens = tokens;
         this.onCall = onCall;
         this.house = house;
     }
@@ -46,17 +50,19 @@ final class Callers implements CallHeaderAuthenticator {
     @Override
     public AuthResult authenticate(CallHeaders headers) {
         String bearer = Optional.ofNullable(AuthUtilities.getValueFromAuthHeader(headers, Auth2Constants.BASIC_PREFIX))
-                .map(basic -> WRAPPED_SECRET + basic)
+                .map(tokens::seal)
                 .or(() -> Optional.ofNullable(
                         AuthUtilities.getValueFromAuthHeader(headers, Auth2Constants.BEARER_PREFIX)))
                 .filter(given -> given.length() <= MAX_HEADER_CHARS)
                 .orElseThrow(() -> Statuses.of(Failure.UNAUTHENTICATED.because(
                         "sign in with a client id as the user and its secret as the password")));
-        onCall.accept(Statuses.translating(() -> tenant(bearer)).name());
+        String caller = Statuses.translating(
+                () -> SignInTokens.isOne(bearer) ? BY_SECRET + tokens.open(bearer) : BY_TOKEN + bearer);
+        onCall.accept(Statuses.translating(() -> tenant(caller)).name());
         return new AuthResult() {
             @Override
             public String getPeerIdentity() {
-                return bearer;
+                return caller;
             }
 
             @Override
@@ -77,13 +83,13 @@ final class Callers implements CallHeaderAuthenticator {
         return tenant(call).queries().in(Objects.requireNonNullElse(namespace, ""));
     }
 
-    private Tenant tenant(String bearer) {
-        Tenant tenant = signedIn.getIfPresent(bearer);
+    private Tenant tenant(String caller) {
+        Tenant tenant = signedIn.getIfPresent(caller);
         if (tenant == null) {
-            tenant = bearer.startsWith(WRAPPED_SECRET)
-                    ? signIn(bearer.substring(WRAPPED_SECRET.length()))
-                    : house.signIn(bearer);
-            signedIn.put(bearer, tenant);
+            tenant = caller.startsWith(BY_SECRET)
+                    ? signIn(caller.substring(BY_SECRET.length()))
+                    : house.signIn(caller.substring(BY_TOKEN.length()));
+            signedIn.put(caller, tenant);
         }
         return tenant;
     }

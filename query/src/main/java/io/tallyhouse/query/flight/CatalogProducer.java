@@ -87,9 +87,9 @@ abstract class CatalogProducer extends BasicFlightSqlProducer {
     @Override
     public final void close() {}
 
-    final void send(CallContext call, ServerStreamListener listener, TenantSource source) {
+    private void send(CallContext call, ServerStreamListener listener, TenantSource source) {
         Tenant tenant = Statuses.translating(() -> callers.tenant(call));
-        streams.send(tenant, listener, sink -> source.sendTo(tenant, sink));
+        streams.send(tenant, listener, sink -> source.sendTo(tenant, sink), Statuses::of);
     }
 
     private void sendRows(

@@ -31,6 +31,7 @@ public final class FlightPort implements AutoCloseable {
     private static final int CALLS_PER_CONNECTION = 64;
     private static final int NETWORK_THREADS = 2;
     private static final long IDLE_MINUTES = 10;
+    private static final long LAST_REPLIES_SECONDS = 3;
 
     private final BufferAllocator memory = new RootAllocator(MEMORY_BYTES);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -41,10 +42,14 @@ public final class FlightPort implements AutoCloseable {
     private final FlightServer server;
 
     public FlightPort(
-            InetSocketAddress address, Tallyhouse house, Supplier<Optional<SslContext>> tls, int maxConnections)
+            InetSocketAddress address,
+            Tallyhouse house,
+            SignInTokens tokens,
+            Supplier<Optional<SslContext>> tls,
+            int maxConnections)
             throws IOException {
         FlightConnections connections = new FlightConnections(maxConnections);
-        Callers callers = new Callers(house, connections::usedBy);
+        Callers callers = new Callers(house, tokens, connections::usedBy);
         Consumer<NettyServerBuilder> limits = builder -> {
             builder.channelFactory(connections::newListener)
                     .bossEventLoopGroup(network)
@@ -68,10 +73,16 @@ public final class FlightPort implements AutoCloseable {
                 .start();
     }
 
+    /** A write outlives its call, so each caller is told that its outcome is unknown before its connection ends. */
     @Override
     public void close() {
         server.shutdown();
         threads.shutdownNow();
+        try {
+            var _ = server.awaitTermination(LAST_REPLIES_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
         var _ = network.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 }

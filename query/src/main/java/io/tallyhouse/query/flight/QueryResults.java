@@ -27,11 +27,11 @@ final class QueryResults {
 
     /** A caller that goes away while it waits takes its query with it, as a database's client does. */
     static QueryStatus.Result await(Query query, BooleanSupplier callerIsGone) {
-        return query.await(CANCEL_CHECK, _ -> {
+        return Statuses.translating(() -> query.await(CANCEL_CHECK, _ -> {
             if (callerIsGone.getAsBoolean()) {
                 query.cancel();
             }
-        });
+        }));
     }
 
     /** It has no fields for a write that was only described. */

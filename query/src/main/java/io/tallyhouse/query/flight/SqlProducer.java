@@ -3,6 +3,7 @@ package io.tallyhouse.query.flight;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.client.Query;
+import io.tallyhouse.client.Tenant;
 import java.time.Duration;
 import java.util.Objects;
 import org.apache.arrow.flight.FlightDescriptor;
@@ -57,11 +58,13 @@ final class SqlProducer extends CatalogProducer {
     @Override
     public void getStreamStatement(
             FlightSql.TicketStatementQuery ticket, CallContext call, ServerStreamListener listener) {
-        send(
-                call,
+        String queryId = ticket.getStatementHandle().toStringUtf8();
+        Tenant tenant = Statuses.translating(() -> callers.tenant(call));
+        streams.send(
+                tenant,
                 listener,
-                (tenant, sink) -> QueryResults.send(
-                        tenant.queries().byId(ticket.getStatementHandle().toStringUtf8()), sink));
+                sink -> QueryResults.send(tenant.queries().byId(queryId), sink),
+                problem -> Statuses.outcomeUnknown(queryId, problem));
     }
 
     @Override
@@ -85,8 +88,13 @@ final class SqlProducer extends CatalogProducer {
     private FlightInfo submit(String sql, CallContext call, FlightDescriptor descriptor) {
         return Statuses.translating(() -> {
             Query query = callers.queries(call).submit(sql);
-            Schema columns =
-                    query.status(WAIT_FOR_SCHEMA).hasEnded() ? QueryResults.schema(query, call::isCancelled) : null;
+            Schema columns;
+            try {
+                columns =
+                        query.status(WAIT_FOR_SCHEMA).hasEnded() ? QueryResults.schema(query, call::isCancelled) : null;
+            } catch (RuntimeException problem) {
+                throw Statuses.outcomeUnknown(query.id(), problem);
+            }
             FlightSql.TicketStatementQuery ticket = FlightSql.TicketStatementQuery.newBuilder()
                     .setStatementHandle(ByteString.copyFromUtf8(query.id()))
                     .build();

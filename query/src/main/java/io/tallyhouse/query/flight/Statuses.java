@@ -41,6 +41,16 @@ final class Statuses {
         };
     }
 
+    /** For trouble in getting a submitted query's outcome or rows, which must not pass for the query's own failure. */
+    static FlightRuntimeException outcomeUnknown(String queryId, Exception problem) {
+        return problem instanceof FlightRuntimeException own
+                ? own
+                : CallStatus.UNKNOWN
+                        .withDescription("query %s may have changed what it names: %s"
+                                .formatted(queryId, of(problem).getMessage()))
+                        .toRuntimeException();
+    }
+
     private static CallStatus status(Failure failure) {
         return switch (failure) {
             case UNAUTHENTICATED -> CallStatus.UNAUTHENTICATED;

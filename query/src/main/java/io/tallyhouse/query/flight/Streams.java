@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.apache.arrow.flight.BackpressureStrategy;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
+import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.memory.BufferAllocator;
 
 /** Sends streams of rows, each on its own thread and no faster than its client reads. */
@@ -52,7 +54,11 @@ final class Streams {
     }
 
     /** Returns at once, because gRPC reports a cancel or a drained buffer only after the call's handler has. */
-    void send(Tenant tenant, ServerStreamListener listener, Source source) {
+    void send(
+            Tenant tenant,
+            ServerStreamListener listener,
+            Source source,
+            Function<Exception, FlightRuntimeException> status) {
         BackpressureStrategy pace = new BackpressureStrategy.CallbackBackpressureStrategy();
         pace.register(listener);
         threads.execute(() -> {
@@ -65,7 +71,7 @@ final class Streams {
                 }
                 listener.completed();
             } catch (IOException | RuntimeException failure) {
-                listener.error(Statuses.of(failure));
+                listener.error(status.apply(failure));
             }
         });
     }

@@ -18,8 +18,12 @@ public final class QuerySettings {
             Setting.bytes("query.max-result-bytes", 1L << 30, "The largest result, as Arrow");
     public static final Setting<Integer> FLIGHT_CONNECTIONS = Setting.count(
             "flight.max-connections", 4096, "Open Flight SQL connections; one more closes one of whoever holds most");
+    public static final Setting<Duration> FLIGHT_SIGN_IN = Setting.seconds(
+            "flight.sign-in-seconds",
+            604_800,
+            "How long after a sign-in with a secret a Flight SQL client can begin calls");
     public static final List<Setting<?>> ALL =
-            List.of(SLOTS, MAX_RUN, LEASE, RESULT_LIFETIME, MAX_RESULT_BYTES, FLIGHT_CONNECTIONS);
+            List.of(SLOTS, MAX_RUN, LEASE, RESULT_LIFETIME, MAX_RESULT_BYTES, FLIGHT_CONNECTIONS, FLIGHT_SIGN_IN);
 
     private QuerySettings() {}
 }

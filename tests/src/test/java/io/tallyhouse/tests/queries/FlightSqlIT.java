@@ -15,8 +15,8 @@ import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.tests.harness.TestAuthority;
 import io.tallyhouse.tests.harness.TestCluster;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -35,14 +35,25 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightClientMiddleware;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStatusCode;
+import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.auth2.BearerCredentialWriter;
 import org.apache.arrow.flight.auth2.ClientBearerHeaderHandler;
 import org.apache.arrow.flight.auth2.ClientIncomingAuthHeaderMiddleware;
+import org.apache.arrow.flight.grpc.CredentialCallOption;
+import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.util.AutoCloseables;
@@ -113,8 +124,9 @@ class FlightSqlIT {
     @Test
     @SuppressWarnings("try") // Closing the client may be interrupted, which fails the test.
     void theBearerTokenOfASignInDoesNotRevealTheSecret() throws Exception {
-        URI url = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
         String secret = sql.credentials().clientSecret();
+        String plainly =
+                Base64.getEncoder().encodeToString((sql.credentials().clientId() + ":" + secret).getBytes(UTF_8));
         AtomicReference<String> given = new AtomicReference<>("");
         FlightClientMiddleware.Factory recorder = new ClientIncomingAuthHeaderMiddleware.Factory(headers -> {
             if (headers.containsKey("authorization")) {
@@ -123,21 +135,16 @@ class FlightSqlIT {
             return new ClientBearerHeaderHandler().getCredentialCallOptionFromIncomingHeaders(headers);
         });
         try (BufferAllocator memory = new RootAllocator();
-                InputStream authority = Files.newInputStream(TestAuthority.TRUSTED.certificate());
-                FlightClient client = FlightClient.builder(memory, Location.forGrpcTls(url.getHost(), url.getPort()))
-                        .trustedCertificates(authority)
-                        .intercept(recorder)
-                        .build()) {
+                FlightClient client = flight(memory).intercept(recorder).build()) {
             client.authenticateBasicToken(sql.credentials().clientId(), secret);
         }
-        String plainly =
-                Base64.getEncoder().encodeToString((sql.credentials().clientId() + ":" + secret).getBytes(UTF_8));
         String bearer = given.get();
 
-        assertThat(bearer).startsWith("Bearer ");
-        KnownBug.stillFails(
-                "the bearer token",
-                () -> assertThat(bearer).as("the bearer token").doesNotContain(plainly));
+        assertThat(bearer).startsWith("Bearer ").doesNotContain(plainly, secret);
+        try (Connection connection = DriverManager.getConnection(url() + "&token=" + bearer.replace("Bearer ", ""));
+                Statement statement = connection.createStatement()) {
+            assertThat(rows(statement.executeQuery("SELECT 7 AS n"), "n")).containsExactly("7");
+        }
     }
 
     @Test
@@ -203,6 +210,75 @@ class FlightSqlIT {
             client.join();
 
             KnownBug.stillFails("\"running\"", () -> assertThat(state).isEqualTo("cancelled"));
+        }
+    }
+
+    @Test
+    void aWriteThatOutlivesItsNodeIsNotReportedAsFailed() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        Connection connection = connect(sql.credentials());
+        List<FutureTask<Integer>> updates = new ArrayList<>();
+        for (int each = 0; each < 20; each++) {
+            PreparedStatement write = connection.prepareStatement(ENDLESS_WRITE);
+            updates.add(new FutureTask<>(write::executeUpdate));
+        }
+        updates.forEach(Thread::startVirtualThread);
+        List<QueryStatus> open = await().atMost(TestCluster.PATIENCE)
+                .until(
+                        () -> sql.queries()
+                                .list()
+                                .filter(query -> !query.hasEnded())
+                                .toList(),
+                        all -> all.size() == updates.size());
+
+        CLUSTER.nodes().getFirst().stop();
+        List<Throwable> answers =
+                updates.stream().map(update -> catchThrowable(update::get)).toList();
+        catchThrowable(connection::close);
+        CLUSTER.nodes().getFirst().start();
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .untilAsserted(() -> open.forEach(
+                        query -> sql.queries().byId(query.queryId()).cancel()));
+
+        assertThat(answers).allSatisfy(answer -> assertThat(answer).hasStackTraceContaining("UNKNOWN: "));
+    }
+
+    @Test
+    @SuppressWarnings("try") // Closing the client may be interrupted, which fails the test.
+    void aWriteWhoseStreamIsRefusedIsNotReportedAsFailed() throws Exception {
+        sql.queries().run("CREATE TABLE t (id INTEGER)");
+        CallOption token =
+                new CredentialCallOption(new BearerCredentialWriter(sql.tenant().token()));
+        try (BufferAllocator memory = new RootAllocator();
+                FlightSqlClient first = new FlightSqlClient(flight(memory).build());
+                FlightSqlClient second = new FlightSqlClient(flight(memory).build())) {
+            Ticket write = first.execute("INSERT INTO app.t VALUES (1)", token)
+                    .getEndpoints()
+                    .getFirst()
+                    .getTicket();
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> sql.queries().list().allMatch(QueryStatus::hasEnded));
+            Ticket endless =
+                    first.execute(Sql.ENDLESS, token).getEndpoints().getFirst().getTicket();
+            List<FlightStream> streams = IntStream.range(0, 101)
+                    .mapToObj(each -> (each % 2 == 0 ? first : second).getStream(endless, token))
+                    .toList();
+            Executor threads = Thread::startVirtualThread;
+            CompletableFuture.anyOf(streams.stream()
+                            .map(stream -> CompletableFuture.runAsync(() -> catchThrowable(stream::next), threads))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
+
+            Throwable answer =
+                    catchThrowable(() -> first.getStream(write, token).next());
+            streams.forEach(stream -> stream.cancel("enough", null));
+
+            assertThat(answer)
+                    .hasMessageContaining("100 open streams")
+                    .isInstanceOfSatisfying(
+                            FlightRuntimeException.class,
+                            refusal -> assertThat(refusal.status().code()).isEqualTo(FlightStatusCode.UNKNOWN));
         }
     }
 
@@ -285,6 +361,12 @@ class FlightSqlIT {
 
     private static Connection connect(TenantCredentials credentials) throws IOException, SQLException {
         return DriverManager.getConnection(url(), credentials.clientId(), credentials.clientSecret());
+    }
+
+    private static FlightClient.Builder flight(BufferAllocator memory) throws IOException {
+        URI url = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
+        return FlightClient.builder(memory, Location.forGrpcTls(url.getHost(), url.getPort()))
+                .trustedCertificates(new ByteArrayInputStream(Files.readAllBytes(TestAuthority.TRUSTED.certificate())));
     }
 
     private static String url() throws IOException {

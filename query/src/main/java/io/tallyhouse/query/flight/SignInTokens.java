@@ -1,0 +1,76 @@
+package io.tallyhouse.query.flight;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.Failure;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.Base64;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * The JDBC driver never refreshes the bearer token of its handshake, so an access token would end its connection after
+ * an hour. These hold what the caller signed in with, sealed so that only the cluster's nodes can read it.
+ */
+public final class SignInTokens {
+    private static final String PREFIX = "sealed1.";
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BITS = 128;
+
+    private final SecureRandom random = new SecureRandom();
+    private final SecretKeySpec key;
+    private final Duration life;
+    private final InstantSource clock;
+
+    public SignInTokens(ClusterSecret secret, Duration life, InstantSource clock) {
+        this.key = new SecretKeySpec(secret.keyFor("Flight sign-ins"), "AES");
+        this.life = life;
+        this.clock = clock;
+    }
+
+    static boolean isOne(String bearer) {
+        return bearer.startsWith(PREFIX);
+    }
+
+    String seal(String signIn) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        byte[] plain = Bytes.concat(Longs.toByteArray(clock.millis() + life.toMillis()), signIn.getBytes(UTF_8));
+        try {
+            byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain);
+            return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(Bytes.concat(nonce, sealed));
+        } catch (GeneralSecurityException impossible) {
+            throw new IllegalStateException("the JDK cannot encrypt with AES", impossible);
+        }
+    }
+
+    String open(String token) {
+        ByteBuffer plain;
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(token.substring(PREFIX.length()));
+            plain = ByteBuffer.wrap(cipher(Cipher.DECRYPT_MODE, Arrays.copyOf(bytes, NONCE_BYTES))
+                    .doFinal(bytes, NONCE_BYTES, bytes.length - NONCE_BYTES));
+        } catch (GeneralSecurityException | IllegalArgumentException altered) {
+            throw Failure.UNAUTHENTICATED.because("the bearer token is not one of this cluster's", altered);
+        }
+        if (plain.getLong() <= clock.millis()) {
+            throw Failure.UNAUTHENTICATED.because("the sign-in has expired; connect again");
+        }
+        return UTF_8.decode(plain).toString();
+    }
+
+    private Cipher cipher(int mode, byte[] nonce) throws GeneralSecurityException {
+        Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonce));
+        return cipher;
+    }
+}
