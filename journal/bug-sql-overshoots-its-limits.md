@@ -13,10 +13,11 @@ At first the limit was set and 2.4 GB were still granted in the confined process
 once the process could read `/proc/sys/vm/overcommit_memory`. Our reading is that the allocator otherwise maps over its own
 reservations, which the kernel does not count as growth.
 
-The disk is still only watched, apart from DuckDB's own limit on spills. `RLIMIT_FSIZE` bounds one file, and a partitioned
-write has thousands; a quota needs privileges. What can be written between two looks is small beside `sql.reserved-bytes`.
+`RLIMIT_FSIZE` now holds each file to `sql.disk-bytes`. That is only part of a fix: the sum of the files is still only watched, apart from DuckDB's own
+limit on spills, and a partitioned write has thousands. A quota or a file system of its own needs privileges, and one in memory would trade the disk
+for something scarcer. What can be written between two looks is small beside `sql.reserved-bytes`.
 
 **Cost.** A statement that maps far more than it touches fails sooner.
 
 **Test.** `LockdownTest#theKernelRefusesABurstOfMemoryThatNobodyIsWatching`.
-`#theKernelRefusesABurstOfWritesThatNobodyIsWatching` is expected to fail.
+`#theKernelRefusesABurstOfWritesThatNobodyIsWatching` has one file, and `#theKernelRefusesABurstOfWritesToManyFiles` is expected to fail.

@@ -1,5 +1,8 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+
 /**
  * What one child may use.
  *
@@ -8,6 +11,10 @@ package io.tallyhouse.query.engine.sandbox;
  */
 public record Limits(long memoryBytes, int threads, long diskBytes, Disk disk, boolean confined) {
     static final long HEAP_BYTES = 256 << 20;
+
+    static RequestException diskExceeded() {
+        return Failure.TOO_LARGE.because("the statement needs more disk than sql.disk-bytes allows");
+    }
 
     /** DuckDB does not count all that it allocates. Past this, the process is ended. */
     long residentBytes() {

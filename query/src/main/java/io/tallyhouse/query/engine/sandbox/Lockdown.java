@@ -39,6 +39,9 @@ final class Lockdown {
         if (message.contains("No space left on device") && message.startsWith("IO Error")) {
             return Failure.UNAVAILABLE.because("the worker's disk is full");
         }
+        if (message.contains("File too large") && message.startsWith("IO Error")) {
+            return Limits.diskExceeded();
+        }
         if (message.contains("Out of Memory Error")) {
             return Failure.TOO_LARGE.because("the statement outgrew sql.memory-bytes or sql.disk-bytes: " + message);
         }

@@ -13,6 +13,7 @@ final class Restraints {
     private static final int NICENESS = 10;
 
     private static final int PRIO_PROCESS = 0;
+    private static final int RLIMIT_FSIZE = 1;
     private static final int RLIMIT_DATA = 2;
 
     private Restraints() {}
@@ -28,6 +29,11 @@ final class Restraints {
     /** It counts what is mapped for writing, whether it has been touched or not, but not the JVM's reservations. */
     static void capMemory(Process child, long bytes) {
         attempt("cap the memory", "prlimit", child.pid(), RLIMIT_DATA, Libc.address(bytes, bytes));
+    }
+
+    /** The kernel has no limit on all of a process's files together. */
+    static void capEachFile(Process child, long bytes) {
+        attempt("cap the files", "prlimit", child.pid(), RLIMIT_FSIZE, Libc.address(bytes, bytes));
     }
 
     /** The thread may have ended, or be under a stricter limit already. */

@@ -139,7 +139,7 @@ public final class Sandbox {
         if (Usage.residentBytes(process) > limits.residentBytes()) {
             kill(Failure.TOO_LARGE.because("the statement needs more memory than sql.memory-bytes allows"));
         } else if (diskBytes > limits.diskBytes()) {
-            kill(Failure.TOO_LARGE.because("the statement needs more disk than sql.disk-bytes allows"));
+            kill(Limits.diskExceeded());
         } else if (diskBytes > HARMLESS_DISK_BYTES && limits.disk().spareBytes() < 0) {
             kill(Failure.UNAVAILABLE.because("the worker's disk has less free than sql.reserved-bytes"));
         }
@@ -167,6 +167,7 @@ public final class Sandbox {
         await(lockedDown);
         if (cpuAtBegin.isZero() && limits.confined()) {
             Restraints.capMemory(process, limits.mappedBytes());
+            Restraints.capEachFile(process, limits.diskBytes());
         }
         cpuAtBegin = Usage.cpu(process);
         // Only now, since DuckDB's now() is the start of the transaction.

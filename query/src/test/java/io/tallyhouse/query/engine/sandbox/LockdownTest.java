@@ -82,9 +82,19 @@ class LockdownTest {
         try (Sandboxes sandboxes = sandboxes(true)) {
             Sandbox sandbox = sandboxes.borrow("tenant");
 
+            assertThatThrownBy(() -> sandbox.run("COPY (FROM range(500000)) TO 'scratch/rows.csv'"))
+                    .hasMessageContaining("sql.disk-bytes");
+        }
+    }
+
+    @Test
+    void theKernelRefusesABurstOfWritesToManyFiles() {
+        try (Sandboxes sandboxes = sandboxes(true)) {
+            Sandbox sandbox = sandboxes.borrow("tenant");
+            String copy = "COPY (SELECT range % 4 AS k, range FROM range(300000)) TO 'scratch/rows' (PARTITION_BY k)";
+
             KnownBug.stillFails(
-                    "Expecting code to raise a throwable",
-                    () -> assertThatThrownBy(() -> sandbox.run("COPY (FROM range(500000)) TO 'scratch/rows.csv'")));
+                    "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> sandbox.run(copy)));
         }
     }
 
