@@ -10,6 +10,9 @@ was loaded with a decoder in hand, which let a slow disk hold up every tenant.
 **Fix.** A reader first waits for its tenant's 8 MiB, and then for the node's 64 MiB. It takes a decoder only once it has the
 page.
 
+A later lead said that a reader who goes away might keep its permits. It does not: they cover only loading and decoding, never sending, and are released however
+those end. A test of 100 readers that are interrupted and fail shows it.
+
 **Cost.** A tenant loads at most eight pages at once on a node. It was not measured.
 
 **Test.** `ResultsTest`.

@@ -11,6 +11,10 @@ other counted as a fault of the worker.
 **Fix.** They are translated once, around all planning and every proposal. Sending and what follows it stay outside, so that
 a change that has landed is never reported as a 400.
 
-**Cost.** An illegal argument or state in our own planning is now also a 400 at once, with its message.
+A later review (by a model) saw that this made any illegal state a final 400, even a cancelled future or a broken check of our own. The 400 was true in that
+nothing had changed, but it blamed the statement and logged nothing. Now only an illegal state that Iceberg throws is the statement's. We found no way to cause
+another on a running cluster.
 
-**Test.** `SqlDialectIT#whatIcebergRefusesIsTheStatementsOwnFailure`.
+**Cost.** An illegal argument in our own planning is also a 400 at once, with its message.
+
+**Test.** `SqlDialectIT#whatIcebergRefusesIsTheStatementsOwnFailure` and `ChangesTest`.

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
@@ -9,12 +10,16 @@ import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ResultsTest {
     private final MemoryObjectStore store = new MemoryObjectStore(InstantSource.system());
@@ -47,6 +52,23 @@ class ResultsTest {
             reader.join();
         }
         assertThat(loading).hasValue(100);
+    }
+
+    @Test
+    @Timeout(60)
+    void readersThatFailOrGoAwayLeaveTheirPermits() throws InterruptedException {
+        Results results = new Results(store, Long.MAX_VALUE);
+        Query query = finished(1);
+        for (int each = 0; each < 100; each++) {
+            Thread reader = Thread.startVirtualThread(() -> catchThrowable(() -> results.read(query, 0, _ -> {
+                LockSupport.park();
+                throw new UncheckedIOException(new ClosedByInterruptException());
+            })));
+            reader.interrupt();
+            reader.join();
+        }
+
+        assertThat(results.<byte[]>read(query, 0, page -> page)).hasSize(1);
     }
 
     private Query finished(int tenant) {

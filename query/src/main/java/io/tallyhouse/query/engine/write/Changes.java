@@ -48,12 +48,22 @@ public final class Changes {
     public static <T> T checked(Supplier<T> building) {
         try {
             return building.get();
-        } catch (IllegalArgumentException
-                | IllegalStateException
-                | ValidationException
-                | AvroRuntimeException illegal) {
+        } catch (IllegalArgumentException | ValidationException | AvroRuntimeException illegal) {
             throw Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal);
+        } catch (IllegalStateException illegal) {
+            throw isIcebergs(illegal)
+                    ? Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal)
+                    : illegal;
         }
+    }
+
+    /** Anyone else's is a fault of the worker, which is logged and tried again. */
+    private static boolean isIcebergs(IllegalStateException illegal) {
+        return Arrays.stream(illegal.getStackTrace())
+                .map(StackTraceElement::getClassName)
+                .dropWhile(name -> name.startsWith("java."))
+                .limit(1)
+                .anyMatch(name -> name.startsWith("org.apache.iceberg."));
     }
 
     /** The key is made only now, since the catalog refuses one that is an hour old, as a long query's id would be. */
