@@ -9,4 +9,7 @@
 **Why it is not fixed.** Queries would have to move to their tenants' home shards, with another way to take turns, and stored queries would have to move in an upgrade. We did not try that.
 Falling back to another shard is no cure, because a resent write would not find its key there and would run twice.
 
+A second look found no small change either. Only reads could run without their key, but whether a statement reads is known only once a worker has parsed it. Its
+pins, lease, result and erasure would also need the ledger, so that is a second ledger, with every worker polling both.
+
 **Test.** `QueryLedgerTest#aQueryIsTakenWhileOnlyTheFirstShardIsDown` is expected to fail.

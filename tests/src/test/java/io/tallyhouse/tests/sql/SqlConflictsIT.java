@@ -150,6 +150,22 @@ class SqlConflictsIT extends SqlTest {
         });
 
         assertRows("FROM t", "1|1", "2|0", "4|0");
+        assertThat(startedOver).as("it started over").isFalse();
+    }
+
+    @Test
+    void norDoesItOnceRowsHaveAlsoBeenAppendedToWhatItRead() {
+        run(
+                "CREATE TABLE t (k INTEGER, n INTEGER) PARTITIONED BY (k) WITH ('history.expire.max-snapshots-to-keep' = '1')");
+        run("INSERT INTO t VALUES (1, 0), (2, 0)");
+
+        boolean startedOver = startsOver("UPDATE t SET n = 1 WHERE k = 1 AND n = 0", () -> {
+            List.of("INSERT INTO t VALUES (3, 0)", "DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (1, -5), (1, 5)")
+                    .forEach(this::run);
+            await().atMost(PATIENCE).until(() -> table("t").snapshots().count() == 1);
+        });
+
+        assertRows("FROM t", "1|1", "2|0", "1|-5", "1|5");
         KnownBug.stillFails(
                 "it started over",
                 () -> assertThat(startedOver).as("it started over").isFalse());

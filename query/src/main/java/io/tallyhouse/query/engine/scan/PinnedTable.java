@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
@@ -164,14 +165,36 @@ public final class PinnedTable {
         }
     }
 
-    /** The last edit since this snapshot, or this snapshot. It is a conflict if one may have touched such rows. */
+    /** A snapshot up to which no edit has changed such rows. It is a conflict if one may have. */
     public long lastHarmlessEdit(Expression read) {
         Route edits = tenant.route(name).to("edits").with("table-uuid", uuid()).with("after", snapshotId());
         JsonNode check = tenant.rest().get(filtered(edits, read));
-        if (check.required("overlaps").asBoolean()) {
-            throw Failure.CONFLICT.because("another write changed rows of %s that the statement read".formatted(name));
+        if (!check.required("overlaps").asBoolean()) {
+            return check.required("snapshot-id").asLong();
         }
-        return check.required("snapshot-id").asLong();
+        return headWithSameFiles(read)
+                .orElseThrow(() -> Failure.CONFLICT.because(
+                        "another write changed rows of %s that the statement read".formatted(name)));
+    }
+
+    /** The catalog takes an edit that it can no longer examine for an overlap, but the same files hold the same rows. */
+    private OptionalLong headWithSameFiles(Expression read) {
+        Route files = filtered(tenant.route(name).to("files").with("table-uuid", uuid()), read);
+        try {
+            FileListing head = new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+            return Iterables.elementsEqual(identities(head), identities(files(read)))
+                    ? OptionalLong.of(head.snapshotId())
+                    : OptionalLong.empty();
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.EXPIRED) {
+                throw failed;
+            }
+            return OptionalLong.empty();
+        }
+    }
+
+    private static Iterable<?> identities(FileListing files) {
+        return Iterables.transform(files, listed -> Map.entry(listed.file().location(), listed.dataSequenceNumber()));
     }
 
     private Route filtered(Route route, Expression filter) {
