@@ -191,6 +191,7 @@ paths:
         Its files are deleted once no pin or hold needs them, whatever purgeRequested says.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
       responses:
         '204': {description: Dropped}
         default: {$ref: '#/components/responses/Error'}
@@ -202,6 +203,7 @@ paths:
       summary: Rename a table, within or across namespaces
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
       requestBody:
         content:
           application/json:
@@ -277,6 +279,7 @@ paths:
       summary: Drop a view
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
       responses:
         '204': {description: Dropped}
         default: {$ref: '#/components/responses/Error'}
@@ -288,6 +291,7 @@ paths:
       summary: Rename a view, within or across namespaces
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
       requestBody:
         content:
           application/json:
