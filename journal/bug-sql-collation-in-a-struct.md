@@ -6,6 +6,9 @@
 
 **Cause.** `CreateTable.COLLATED` looks only at columns that are themselves VARCHAR.
 
-**Still open.** No fix was tried, for lack of time. The statement should be refused, as it is for a plain column.
+**Fix.** DuckDB keeps a collation at any depth of a struct, list or map, but a table's definition shows it only for a plain column. So the
+check now selects each string of each column's type as a column of its own. The statement is refused, as it is for a plain column.
 
-**Test.** `SqlCornersIT#aCollationInAStructIsNotDroppedInSilence`, which is expected to fail.
+**Cost.** The check's query is longer for nested columns, and is skipped for a table with no string.
+
+**Test.** `SqlCornersIT#aCollationInAStructIsNotDroppedInSilence`, for five shapes.

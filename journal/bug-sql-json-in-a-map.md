@@ -7,7 +7,10 @@
 **Cause.** `SqlTypes.CAST_OTHERWISE` keeps a declared type only for a plain value or a list, so these are cast straight to
 VARCHAR.
 
-**Still open.** No fix was tried, for lack of time. A wider pattern must stay strict, because the comment that it matches becomes
-part of a query. `to_json` around the value avoids the bug.
+**Fix.** The pattern is gone. The comment spells lists and maps at any depth, an array as a list, and a struct as the one word, since its
+fields have comments of their own. `DeclaredTypes` hands each part of the comment down to the part of the stored type. Only three fixed words
+ever pass from a comment into a query.
 
-**Test.** `SqlCornersIT#jsonInAMapOrAnArrayIsStoredAsJson`, which is expected to fail.
+**Cost.** None measured. A table does not keep an array's length, as before.
+
+**Test.** `SqlCornersIT#jsonInAMapOrAnArrayIsStoredAsJson`, which also compares deeper shapes with plain DuckDB.

@@ -8,7 +8,10 @@ where DuckDB stores `1.0`.
 **Cause.** `Merge.edits` puts the target on the left of the join, and a bare USING column is the left one. It shows only where
 equal keys differ in type or form.
 
-**Still open.** No fix was tried, for lack of time. Swapping the sides would also change what a position such as `#1` means, and
-perhaps the plan of the join. Naming the source, as in `x.id`, avoids the bug.
+**Fix.** The source is on the left of that join. We had feared that this would change what a position such as `#1` means. It does, and
+plain DuckDB showed that the new meaning is its own. A position in `ON` meant another column in each of the three joins, and is now refused, as
+the manual already said.
 
-**Test.** `SqlCornersIT#aBareUsingColumnOfAMergeIsTheSources`, which is expected to fail.
+**Cost.** None measured. The optimizer still chooses which side to build.
+
+**Test.** `SqlCornersIT#aBareUsingColumnOfAMergeIsTheSources`, against plain DuckDB.

@@ -8,6 +8,9 @@ like tables, then got 400.
 **Cause.** Ingest sees a string column and stores a string without its quotes. `SqlTypes.asDeclared` casts each new value to
 JSON, which that text is not.
 
-**Still open.** No fix was tried, for lack of time. Ingest would have to heed the declared type, which changes what posts store.
+**Fix.** Ingest treats what SQL declared as JSON like a column with the comment `JSON`, at any depth, through the same `DeclaredTypes` that SQL uses.
+No release has written such a declaration, so no earlier table changes.
 
-**Test.** `SqlCornersIT#aPostedStringInAJsonColumnCanBeCopied`, which is expected to fail.
+**Cost.** A CSV cell for such a column must be JSON. A whole Parquet file's text is still stored as it is.
+
+**Test.** `SqlCornersIT#aPostedStringInAJsonColumnCanBeCopied`.

@@ -6,6 +6,9 @@
 
 **Cause.** `SqlTypes.forArrow` looks for seven digits of hours in the text of the whole value, strings included.
 
-**Still open.** No fix was tried, for lack of time. The check would have to walk the type and look at the intervals alone.
+**Fix.** `ArrowForms` walks the type and looks at the intervals alone. It refuses only those that Arrow cannot hold, where the pattern
+refused a million hours.
 
-**Test.** `SqlCornersIT#textBesideANestedIntervalIsNotTakenForOne`, which is expected to fail.
+**Cost.** None measured.
+
+**Test.** `SqlCornersIT#textBesideANestedIntervalIsNotTakenForOne`, for five shapes, each with a short and a long interval.

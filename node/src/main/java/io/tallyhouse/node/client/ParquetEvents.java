@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.data.parquet.PageCodecs;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.worker.ingest.rows.ExactValues;
@@ -120,7 +121,8 @@ final class ParquetEvents implements Closeable {
             Streams.forEachPair(
                     stored.asNestedType().fields().stream(),
                     wanted.asNestedType().fields().stream(),
-                    (part, inner) -> requireSameReading(path + "." + part.name(), part.type(), inner));
+                    (part, inner) -> requireSameReading(
+                            path + "." + part.name(), part.type(), DeclaredTypes.part(target, inner)));
         } else if ((holdsBytes(stored) || holdsBytes(wanted)) && !(isBytes(stored) && isBytes(wanted))) {
             throw Failure.INVALID.because(
                     "column '%s' holds %s in the file, and %s in the table".formatted(path, stored, wanted));

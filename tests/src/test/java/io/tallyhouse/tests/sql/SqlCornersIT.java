@@ -1,10 +1,10 @@
 package io.tallyhouse.tests.sql;
 
+import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -47,44 +47,67 @@ class SqlCornersIT extends SqlTest {
 
     @Test
     void aPostedStringInAJsonColumnCanBeCopied() {
-        List.of("CREATE TABLE t (doc JSON)", "CREATE TABLE archive (doc JSON)").forEach(this::run);
-        table("t").events().post("{\"doc\": \"hello\"}");
+        String columns = "(doc JSON, docs JSON[], m MAP(VARCHAR, JSON), s STRUCT(doc JSON), text VARCHAR[])";
+        List.of("CREATE TABLE t " + columns, "CREATE TABLE archive " + columns).forEach(this::run);
+        table("t").events().post("""
+                {"doc": "hello", "docs": ["a", 1], "m": {"k": "b"}, "s": {"doc": "c"}, "text": ["d"]}""");
 
-        KnownBug.stillFails("Malformed JSON", () -> run("INSERT INTO archive FROM t"));
+        run("INSERT INTO archive FROM t");
+        assertRows(
+                "SELECT doc, docs[1], docs[2], m['k'], s.doc, text[1] FROM archive", "\"hello\"|\"a\"|1|\"b\"|\"c\"|d");
     }
 
     @Test
     void jsonInAMapOrAnArrayIsStoredAsJson() {
-        run("CREATE TABLE t (m MAP(VARCHAR, JSON), a JSON[1])");
-        run("INSERT INTO t VALUES (MAP {'k': {x: 'y'}}, [{x: 'y'}])");
-        List<String> stored = rows("SELECT m['k'], a[1] FROM t");
+        both("""
+                CREATE TABLE t (m MAP(VARCHAR, JSON), a JSON[1], deep MAP(DECIMAL(4, 2), MAP(TIMESTAMP_S, JSON[2]))[],
+                    mixed MAP(JSON, STRUCT("a,b" VARCHAR, doc JSON)))""");
+        both("""
+                INSERT INTO t VALUES (MAP {'k': {x: 'y'}}, [{x: 'y'}],
+                    [MAP {1.5: MAP {'2027-01-05 01:02:03.7': [{x: 'y'}, {x: 'z'}]}}],
+                    MAP {{x: 'y'}: {"a,b": {x: 'y'}, doc: {x: 'y'}}})""");
 
-        KnownBug.stillFails("{'x': y}", () -> assertThat(stored).containsExactly("{\"x\":\"y\"}|{\"x\":\"y\"}"));
+        assertRows("SELECT m['k'], a[1] FROM t", "{\"x\":\"y\"}|{\"x\":\"y\"}");
+        assertSameAsPlain("""
+                SELECT map_keys(deep[1][1.5])[1]::TEXT, map_values(deep[1][1.5])[1][2]::TEXT, map_keys(mixed)[1]::TEXT,
+                    map_values(mixed)[1]."a,b", map_values(mixed)[1].doc::TEXT FROM t""");
     }
 
     @Test
     void aCollationInAStructIsNotDroppedInSilence() {
-        KnownBug.stillFails(
-                "Expecting code to raise a throwable",
-                () -> assertRefused(UNSUPPORTED, "collation", "CREATE TABLE t AS SELECT {f: 'a' COLLATE NOCASE} AS s"));
+        for (String shape :
+                List.of("{f: %s}", "[%s]", "array_value(%s)", "MAP {%s: 1}", "{n: 1, g: [MAP {1: {h: %s}}]}")) {
+            String create = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n, " + shape + " AS s";
+            assertRefused(UNSUPPORTED, "collation", create.formatted("'a' COLLATE NOCASE"));
+            run(create.formatted("'a' COLLATE C"));
+        }
     }
 
     @Test
     void textBesideANestedIntervalIsNotTakenForOne() {
-        KnownBug.stillFails("nested interval", () -> rows("SELECT {took: INTERVAL 1 DAY, k: '20270106:16:48'}"));
+        for (String shape : List.of(
+                "{took: %s, k: '20270106:16:48'}",
+                "{\"interval\": [[%s], NULL], k: ['20270106:16:48']}",
+                "MAP {'20270106:16:48': array_value(%s)}",
+                "MAP {%s: '20270106:16:48'}",
+                "[(now(), '20270106:16:48', %s)]")) {
+            assertThat(run("SELECT " + shape.formatted("INTERVAL 1 DAY")).rows())
+                    .isOne();
+            assertRefused(INVALID, "nested interval", "SELECT " + shape.formatted("to_hours(-3000001)"));
+        }
     }
 
     @Test
     void aBareUsingColumnOfAMergeIsTheSources() {
-        for (String sql : List.of(
-                "CREATE TABLE t AS SELECT 1 AS id, '' AS s",
-                "MERGE INTO t USING (SELECT 1.0 AS id) x USING (id) WHEN MATCHED THEN UPDATE SET s = id")) {
-            plain.run(sql);
-            run(sql);
-        }
-        List<String> expected = plain.rows("SELECT s FROM t");
-        List<String> stored = rows("SELECT s FROM t");
+        both("CREATE TABLE t AS SELECT range AS id, '' AS s FROM range(2)");
+        both("""
+                MERGE INTO t USING (SELECT unnest([1.0, 2.0]) AS id) x USING (id) WHEN MATCHED THEN UPDATE SET s = id
+                WHEN NOT MATCHED THEN INSERT VALUES (id, id) WHEN NOT MATCHED BY SOURCE THEN UPDATE SET s = id""");
 
-        KnownBug.stillFails("[\"1\"]", () -> assertThat(stored).isEqualTo(expected));
+        assertSameAsPlain("FROM t");
+        assertRefused(
+                UNSUPPORTED,
+                "position",
+                "MERGE INTO t USING (SELECT 1 AS n) ON #1 = #2 WHEN NOT MATCHED BY SOURCE THEN DELETE");
     }
 }

@@ -219,9 +219,4 @@ class SqlDialectIT extends SqlTest {
     void whatIcebergRefusesIsTheStatementsOwnFailure(String sql) {
         assertRefused(INVALID, "", sql);
     }
-
-    private void both(String sql) {
-        plain.run(sql);
-        run(sql);
-    }
 }

@@ -86,6 +86,11 @@ abstract class SqlTest {
         return engine.run(tenant, sql);
     }
 
+    void both(String sql) {
+        plain.run(sql);
+        run(sql);
+    }
+
     List<String> rows(String sql) {
         return engine.rows(tenant, sql);
     }

@@ -2,9 +2,9 @@ package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Route;
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Name;
-import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import io.tallyhouse.query.engine.write.Draft;
@@ -152,7 +152,7 @@ final class Alter {
     private static void retype(Name column, Types.NestedField wider, UpdateSchema update, Schema schema) {
         String path = column.pathIn(schema);
         update.updateColumn(path, wider.type().asPrimitiveType());
-        if (wider.doc() != null || SqlTypes.isDeclared(schema.findField(path))) {
+        if (wider.doc() != null || DeclaredTypes.of(schema.findField(path)).isPresent()) {
             update.updateColumnDoc(path, wider.doc());
         }
     }

@@ -19,8 +19,10 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -55,7 +57,7 @@ final class CreateTable {
                         .map(column -> SqlTypes.keepingDeclaration(column, former))
                         .toList();
             }
-            requireNoCollation(session, query.get(), columns.size());
+            requireNoCollation(session, query.get(), columns);
         } else {
             tokens.expectEnd();
         }
@@ -100,17 +102,43 @@ final class CreateTable {
                                 .redefine(table, wanted, query, session.scans().reads(table)));
     }
 
-    /** A table cannot keep one, and would compare otherwise than in DuckDB. Only a table's definition shows them. */
-    private static void requireNoCollation(Session session, String query, int columns) {
-        String names = Sql.list(IntStream.range(0, columns).boxed().toList(), position -> "c" + position);
+    /** A table cannot keep one, and would compare otherwise than in DuckDB. Only a table's definition shows them, and only for its plain columns. */
+    private static void requireNoCollation(Session session, String query, List<Types.NestedField> columns) {
+        List<String> texts = IntStream.range(0, columns.size())
+                .boxed()
+                .flatMap(index -> textsIn("#" + (index + 1), columns.get(index).type()))
+                .toList();
+        if (texts.isEmpty()) {
+            return;
+        }
+        String selected = Sql.list(
+                IntStream.range(0, texts.size()).boxed().toList(), index -> texts.get(index) + " AS c" + index);
         String definition = session.sandbox()
                 .run(
-                        "CREATE TEMP TABLE %s AS FROM (%s) AS query(%s) LIMIT 0".formatted(SHAPE, query, names),
+                        "CREATE TEMP TABLE %s AS SELECT %s FROM (%s) LIMIT 0".formatted(SHAPE, selected, query),
                         "SELECT sql FROM duckdb_tables()");
         if (COLLATED.matcher(definition).find()) {
-            throw Failure.UNSUPPORTED.because(
-                    "a table cannot keep a column's collation; end the column with COLLATE C");
+            throw Failure.UNSUPPORTED.because("a table cannot keep a column's collation; end the text with COLLATE C");
         }
+    }
+
+    /** An expression for each string in a value's type. */
+    private static Stream<String> textsIn(String value, Type type) {
+        return switch (type) {
+            case Types.StringType _ -> Stream.of(value);
+            case Types.StructType struct ->
+                IntStream.range(0, struct.fields().size())
+                        .boxed()
+                        .flatMap(index -> textsIn(
+                                "struct_extract_at(%s, %d)".formatted(value, index + 1),
+                                struct.fields().get(index).type()));
+            case Types.ListType list -> textsIn("list_extract(%s, 1)".formatted(value), list.elementType());
+            case Types.MapType map ->
+                Stream.concat(
+                        textsIn("map_keys(%s)[1]".formatted(value), map.keyType()),
+                        textsIn("map_values(%s)[1]".formatted(value), map.valueType()));
+            default -> Stream.empty();
+        };
     }
 
     private static List<Types.NestedField> columns(Session session, Tokens list) {

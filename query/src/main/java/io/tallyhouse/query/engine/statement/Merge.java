@@ -43,7 +43,7 @@ final class Merge {
         Merge merge = Ascii.equalsIgnoreCase(alias, target.alias())
                 ? new Merge(target.withHiddenAlias(), with, source, SOURCE)
                 : new Merge(target, with, source, alias);
-        String condition = condition(tokens);
+        String condition = condition(session, tokens);
         while (tokens.accept("WHEN")) {
             merge.addClause(tokens.until("WHEN"));
         }
@@ -61,9 +61,17 @@ final class Merge {
         return Sql.name(from.path("alias").asText(from.path("table_name").asText(unnamed)));
     }
 
-    private static String condition(Tokens tokens) {
+    private static String condition(Session session, Tokens tokens) {
         if (tokens.accept("ON")) {
-            return "ON (%s)".formatted(tokens.until("WHEN").text());
+            String condition = tokens.until("WHEN").text();
+            // A position would mean another column in each of the joins.
+            if (condition.contains("#")
+                    && Sql.json(session.sandbox().run(References.treeOf("SELECT " + condition)))
+                            .findValuesAsText("class")
+                            .contains("POSITIONAL_REFERENCE")) {
+                throw Failure.UNSUPPORTED.because("name the columns: the ON of a MERGE cannot use a position");
+            }
+            return "ON (%s)".formatted(condition);
         }
         tokens.expect("USING");
         return "USING (%s)".formatted(Sql.list(tokens.parenthesized().list(), column -> Sql.name(column.identifier())));
@@ -77,9 +85,10 @@ final class Merge {
             String edit = "CASE" + clauses + " END";
             parts.add(
                     switch (rows) {
+                        // The source comes first, as in DuckDB, so that a bare USING column is the source's.
                         case MATCHED ->
                             "%s FROM %s JOIN %s %s"
-                                    .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
+                                    .formatted(target.selectEdit(edit), sourceRows, target.relation(), condition);
                         case ONLY_IN_SOURCE ->
                             "%s FROM %s ANTI JOIN %s %s"
                                     .formatted(Target.selectInsertion(edit), sourceRows, target.relation(), condition);

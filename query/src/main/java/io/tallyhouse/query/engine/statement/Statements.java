@@ -1,9 +1,9 @@
 package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.ArrowForms;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
-import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,14 +84,12 @@ public final class Statements {
 
     private static String withExportableTypes(Session session, String bound) {
         List<Session.Column> columns = session.columns(bound);
-        if (columns.stream()
-                .allMatch(column -> SqlTypes.forArrow("", column.type()).isEmpty())) {
+        if (columns.stream().allMatch(column -> ArrowForms.of("", column.type()).isEmpty())) {
             return bound;
         }
         List<String> selected = new ArrayList<>();
         for (Session.Column column : columns) {
-            selected.add(
-                    SqlTypes.forArrow("#" + (selected.size() + 1), column.type()) + " AS " + Sql.name(column.name()));
+            selected.add(ArrowForms.of("#" + (selected.size() + 1), column.type()) + " AS " + Sql.name(column.name()));
         }
         return "SELECT %s FROM (%s)".formatted(String.join(", ", selected), bound);
     }

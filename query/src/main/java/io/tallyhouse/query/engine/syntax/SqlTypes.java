@@ -1,34 +1,18 @@
 package io.tallyhouse.query.engine.syntax;
 
-import com.google.common.base.Strings;
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Translates between a table's types and DuckDB's. */
 public final class SqlTypes {
-    /** A quoted field name is matched first, so that nothing in it is taken for a type. */
-    private static final Pattern LOST_IN_ARROW = Pattern.compile(
-            "(\"[^\"]*+\")|\\b(?:ENUM\\((?:'[^']*+'|, )*+\\)|(?:UTINYINT|USMALLINT|UINTEGER|UBIGINT|UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY)(?=[,)\\[]|$))");
-
-    /** A struct without field names, which no cast can spell. */
-    private static final Pattern UNNAMED = Pattern.compile("STRUCT\\([A-Z_]++(?: WITH TIME ZONE)?[,()\\[]");
-
-    private static final Pattern NESTED_INTERVAL = Pattern.compile("\\bINTERVAL[,)\\[]");
-
-    private static final Map<String, String> WIDENED =
-            Map.of("UTINYINT", "INTEGER", "USMALLINT", "INTEGER", "UINTEGER", "BIGINT", "UBIGINT", "DECIMAL(20,0)");
-
-    /** Types to which a value is cast otherwise than to the one that stores them. A column's comment keeps them. */
-    private static final Pattern CAST_OTHERWISE = Pattern.compile("(JSON|TIMESTAMP_S|TIMESTAMP_MS)(\\[])*+");
-
-    private static final String DECLARED = "Declared as ";
+    /** @param declared without the fields of structs, which have comments of their own */
+    private record Spelled(Type stored, String declared, boolean isCastOtherwise) {}
 
     private int lastId;
 
@@ -44,14 +28,6 @@ public final class SqlTypes {
         return "CAST((%s) AS %s)".formatted(value, declaredName(column));
     }
 
-    /** Whether its comment gives a declared type that its own type can still stand for. */
-    public static boolean isDeclared(Types.NestedField field) {
-        String comment = Strings.nullToEmpty(field.doc());
-        String declared = comment.startsWith(DECLARED) ? comment.substring(DECLARED.length()) : "";
-        return CAST_OTHERWISE.matcher(declared).matches()
-                && name(new SqlTypes().field(field.name(), declared).type()).equals(name(field.type()));
-    }
-
     /** A scan gives a declared type as its stored one, so a column that a query passes on must take it back. */
     public static Types.NestedField keepingDeclaration(Types.NestedField column, Types.StructType table) {
         Types.NestedField former = table.field(column.name());
@@ -64,9 +40,8 @@ public final class SqlTypes {
     }
 
     private static String declaredName(Types.NestedField field) {
-        return isDeclared(field)
-                ? field.doc().substring(DECLARED.length())
-                : name(field.type(), SqlTypes::declaredName);
+        return DeclaredTypes.of(field)
+                .orElseGet(() -> name(field.type(), part -> declaredName(DeclaredTypes.part(field, part))));
     }
 
     private static String name(Type type, Function<Types.NestedField, String> inner) {
@@ -94,62 +69,49 @@ public final class SqlTypes {
         };
     }
 
-    /** A column of a result in a form that keeps its value in Arrow, whose intervals hold 292 years of nanoseconds. */
-    public static String forArrow(String column, String described) {
-        if (described.equals("INTERVAL")) {
-            String days = "CAST(hour(%s) // 24 AS INTEGER)".formatted(column);
-            return "CASE WHEN abs(hour(%1$s)) < 2562047 THEN %1$s ELSE %1$s - to_hours(24::BIGINT * %2$s) + to_days(%2$s) END"
-                    .formatted(column, days);
-        }
-        String cast = column + castForArrow(described);
-        return NESTED_INTERVAL.matcher(described).find()
-                ? "CASE WHEN regexp_matches(%s::VARCHAR, '\\d{7}:\\d\\d:') THEN error(%s) ELSE %s END"
-                        .formatted(column, "'a nested interval has a million hours or more; cast it to VARCHAR'", cast)
-                : cast;
-    }
-
-    /**
-     * The cast, if any, that a column of a result needs. DuckDB exports some types to Arrow as other values or as opaque
-     * bytes, and Arrow's JDBC driver misreads unsigned numbers.
-     */
-    private static String castForArrow(String described) {
-        String kept = LOST_IN_ARROW
-                .matcher(described)
-                .replaceAll(match -> match.group(1) == null ? WIDENED.getOrDefault(match.group(), "VARCHAR") : "$1");
-        if (described.contains("UNION(")
-                || (!kept.equals(described) && UNNAMED.matcher(described).find())) {
-            return "::VARCHAR";
-        }
-        return kept.equals(described) ? "" : "::" + kept;
-    }
-
     /** @param described a type as DuckDB's DESCRIBE spells it */
     public Types.NestedField field(String name, String described) {
         return field(name, Tokens.of(described), name);
     }
 
     private Types.NestedField field(String name, Tokens type, String column) {
-        String comment = CAST_OTHERWISE.matcher(type.text()).matches() ? DECLARED + type.text() : null;
-        return Types.NestedField.optional(nextId(), name, read(type, column), comment);
+        int id = nextId();
+        Spelled read = read(type, column);
+        return Types.NestedField.optional(
+                id, name, read.stored(), read.isCastOtherwise() ? DeclaredTypes.comment(read.declared()) : null);
     }
 
     private int nextId() {
         return ++lastId;
     }
 
-    private Type read(Tokens tokens, String column) {
-        Type type = element(tokens, column);
+    private Spelled read(Tokens tokens, String column) {
+        Spelled type = element(tokens, column);
         while (tokens.accept("[")) {
             tokens.until("]");
             tokens.expect("]");
-            type = Types.ListType.ofOptional(nextId(), type);
+            type = new Spelled(
+                    Types.ListType.ofOptional(nextId(), type.stored()), type.declared() + "[]", type.isCastOtherwise());
         }
         return type;
     }
 
-    private Type element(Tokens tokens, String column) {
+    private Spelled element(Tokens tokens, String column) {
         String name = tokens.until("(", "[").text().toUpperCase(Locale.ROOT);
         List<Tokens> arguments = tokens.peek("(") ? tokens.parenthesized().list() : List.of();
+        if (name.equals("MAP")) {
+            Spelled key = read(arguments.getFirst(), column);
+            Spelled value = read(arguments.getLast(), column);
+            return new Spelled(
+                    Types.MapType.ofOptional(nextId(), nextId(), key.stored(), value.stored()),
+                    "MAP(%s, %s)".formatted(key.declared(), value.declared()),
+                    key.isCastOtherwise() || value.isCastOtherwise());
+        }
+        Type stored = stored(name, arguments, column);
+        return new Spelled(stored, name, DeclaredTypes.keeps(name, stored));
+    }
+
+    private Type stored(String name, List<Tokens> arguments, String column) {
         return switch (name) {
             case "BOOLEAN" -> Types.BooleanType.get();
             case "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT" -> Types.IntegerType.get();
@@ -168,9 +130,6 @@ public final class SqlTypes {
             case "VARCHAR", "JSON", "ENUM", "\"NULL\"" -> Types.StringType.get();
             case "UUID" -> Types.UUIDType.get();
             case "BLOB" -> Types.BinaryType.get();
-            case "MAP" ->
-                Types.MapType.ofOptional(
-                        nextId(), nextId(), read(arguments.getFirst(), column), read(arguments.getLast(), column));
             case "STRUCT" -> struct(arguments, column);
             default ->
                 throw Failure.UNSUPPORTED.because(

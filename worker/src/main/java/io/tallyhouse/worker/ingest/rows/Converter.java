@@ -3,6 +3,7 @@ package io.tallyhouse.worker.ingest.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.data.parquet.MapEntries;
 import io.tallyhouse.worker.ingest.text.Event;
 import io.tallyhouse.worker.ingest.text.JsonSyntax;
@@ -49,8 +50,15 @@ record Converter(Scalars scalars, LongConsumer memory) {
         try {
             Object result = switch (type) {
                 case Types.StructType struct -> struct(nested(value, Kind.OBJECT), struct);
-                case Types.ListType list -> list(nested(value, Kind.ARRAY), list);
-                case Types.MapType map -> map(nested(value, Kind.OBJECT), map);
+                case Types.ListType list ->
+                    list(
+                            nested(value, Kind.ARRAY),
+                            DeclaredTypes.part(column, list.fields().getFirst()));
+                case Types.MapType map ->
+                    map(
+                            nested(value, Kind.OBJECT),
+                            DeclaredTypes.part(column, map.fields().getFirst()),
+                            DeclaredTypes.part(column, map.fields().getLast()));
                 case Types.StringType _ when ExactValues.holdsJson(column) -> Scalars.utf8(json(value));
                 case Types.StringType _ when MIXED_COLUMN.equals(column.doc()) -> Scalars.utf8(value.text());
                 default -> scalars.read(value, type);
@@ -85,21 +93,21 @@ record Converter(Scalars scalars, LongConsumer memory) {
         return row;
     }
 
-    private List<?> list(Value array, Types.ListType list) {
+    private List<?> list(Value array, NestedField each) {
         List<@Nullable Object> elements = new ArrayList<>();
         JsonSyntax.forEachMember(array, element -> {
             memory.accept(Long.BYTES);
-            elements.add(read(element.value(), list.fields().getFirst()));
+            elements.add(read(element.value(), each));
         });
         return elements;
     }
 
-    private Map<?, ?> map(Value object, Types.MapType map) {
+    private Map<?, ?> map(Value object, NestedField eachKey, NestedField eachValue) {
         MapEntries entries = new MapEntries();
         Set<@Nullable Object> keys = new HashSet<>();
         JsonSyntax.forEachMember(object, member -> {
             memory.accept(2 * OBJECT_BYTES);
-            Object key = read(new Value(Kind.CELL, member.name()), map.fields().getFirst());
+            Object key = read(new Value(Kind.CELL, member.name()), eachKey);
             // Buffers whose hashes collide would be compared one by one, and strings are kept in order.
             checkArgument(
                     keys.add(
@@ -108,7 +116,7 @@ record Converter(Scalars scalars, LongConsumer memory) {
                                     : key),
                     "'%s' is there twice",
                     member.name());
-            entries.add(key, member(member, map.fields().getLast()));
+            entries.add(key, member(member, eachValue));
         });
         return entries;
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.worker.ingest.rows;
 
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.worker.ingest.text.Value;
 import java.util.Optional;
@@ -25,6 +26,7 @@ public final class ExactValues {
 
     /** Whether the column holds JSON text, so that events give a string in it quotes. */
     public static boolean holdsJson(NestedField column) {
-        return column.type().typeId() == Type.TypeID.STRING && Converter.JSON_COLUMN.equals(column.doc());
+        return (column.type().typeId() == Type.TypeID.STRING && Converter.JSON_COLUMN.equals(column.doc()))
+                || DeclaredTypes.of(column).filter(DeclaredTypes.JSON::equals).isPresent();
     }
 }

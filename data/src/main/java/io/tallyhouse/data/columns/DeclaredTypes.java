@@ -1,0 +1,77 @@
+package io.tallyhouse.data.columns;
+
+import com.google.common.base.Strings;
+import java.util.Optional;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/**
+ * SQL's types that take values otherwise than the ones that store them. A column's comment keeps them, as in
+ * {@code Declared as MAP(VARCHAR, JSON[])}, since the parts of a list or map have no comments of their own.
+ */
+public final class DeclaredTypes {
+    public static final String JSON = "JSON";
+
+    private static final String PREFIX = "Declared as ";
+    private static final String LIST = "[]";
+    private static final String MAP = "MAP(";
+
+    private DeclaredTypes() {}
+
+    public static String comment(String type) {
+        return PREFIX + type;
+    }
+
+    /** Whether a comment keeps this plain type beside the stored one. */
+    public static boolean keeps(String declared, Type stored) {
+        return switch (declared) {
+            case JSON -> stored instanceof Types.StringType;
+            case "TIMESTAMP_S", "TIMESTAMP_MS" -> stored.equals(Types.TimestampType.withoutZone());
+            default -> false;
+        };
+    }
+
+    /** Empty unless the field's own type can stand for the declared one. It is never other text from the comment. */
+    public static Optional<String> of(NestedField field) {
+        return Optional.of(text(field)).filter(declared -> keeps(declared, field.type()));
+    }
+
+    /** One of a nested field's own fields, with what the outer comment declares for it. */
+    public static NestedField part(NestedField whole, NestedField part) {
+        String declared = text(whole);
+        if (whole.type().isListType() && declared.endsWith(LIST)) {
+            return declaring(part, declared.substring(0, declared.length() - LIST.length()));
+        }
+        if (whole.type() instanceof Types.MapType map && declared.startsWith(MAP) && declared.endsWith(")")) {
+            String both = declared.substring(MAP.length(), declared.length() - 1);
+            int comma = outermostComma(both);
+            if (comma >= 0) {
+                return declaring(
+                        part, part.fieldId() == map.keyId() ? both.substring(0, comma) : both.substring(comma + 1));
+            }
+        }
+        return part;
+    }
+
+    private static NestedField declaring(NestedField part, String type) {
+        return NestedField.from(part).withDoc(comment(type.strip())).build();
+    }
+
+    private static int outermostComma(String types) {
+        int depth = 0;
+        for (int at = 0; at < types.length(); at++) {
+            char sign = types.charAt(at);
+            if (sign == ',' && depth == 0) {
+                return at;
+            }
+            depth += sign == '(' ? 1 : sign == ')' ? -1 : 0;
+        }
+        return -1;
+    }
+
+    private static String text(NestedField field) {
+        String comment = Strings.nullToEmpty(field.doc());
+        return comment.startsWith(PREFIX) ? comment.substring(PREFIX.length()) : "";
+    }
+}
