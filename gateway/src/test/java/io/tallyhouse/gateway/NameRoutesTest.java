@@ -3,6 +3,9 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.model.KnownBug;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +25,27 @@ class NameRoutesTest extends GatewayTestBase {
                 .hasSize(2101)
                 .isSorted()
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aTableThatIsRenamedDuringSuchAListingIsInItOnce() {
+        IntStream.range(0, 1000).forEach(i -> acme.table("n%03d".formatted(i)));
+        AtomicBoolean renamed = new AtomicBoolean();
+        gateway.use((request, delivery) -> {
+            if (request.toStringUtf8().contains("n999") && !renamed.getAndSet(true)) {
+                acme.rename("t", "a").ok();
+            }
+            return delivery.get();
+        });
+        List<String> names = acme.caller.get(namespaces + "/ns/tables").ok().findValuesAsText("name");
+
+        assertThat(renamed).isTrue();
+        KnownBug.stillFails(
+                "the renamed table",
+                () -> assertThat(names)
+                        .filteredOn(name -> !name.startsWith("n"))
+                        .as("the renamed table")
+                        .hasSize(1));
     }
 
     @Test
