@@ -6,4 +6,6 @@
 
 **Fix.** It forgives those lines only in the log of a node whose files the run has damaged.
 
-**Cost.** None. This makes a test stricter, and has no test of its own.
+**Cost.** None.
+
+**Test.** `LoggedErrorsTest`.

@@ -10,6 +10,7 @@ import io.tallyhouse.bench.torture.client.Load;
 import io.tallyhouse.bench.torture.fault.Fault;
 import io.tallyhouse.bench.torture.fault.Nemesis;
 import io.tallyhouse.bench.torture.fault.Network;
+import io.tallyhouse.bench.torture.fault.Progress;
 import io.tallyhouse.bench.torture.history.Event.Answered;
 import io.tallyhouse.bench.torture.history.Event.DisksFull;
 import io.tallyhouse.bench.torture.history.Event.Sent;
@@ -92,7 +93,7 @@ record Torture(
                 nemesis.takeOver();
                 clients.prepare(cluster.adminToken(), "", seed);
                 clients.start();
-                strike(nemesis, history);
+                strike(nemesis, new Progress(history, clients.busyTables()), history);
                 nemesis.awaitRecovery();
                 clients.finish();
                 Audit.run(
@@ -104,7 +105,7 @@ record Torture(
                 history.unexpected("the run could not go on: " + Throwables.getStackTraceAsString(stuck));
             }
         }
-        noteLoggedErrors(history);
+        noteLoggedErrors(directory, history);
         return history;
     }
 
@@ -118,11 +119,11 @@ record Torture(
                 commits);
     }
 
-    private void strike(Nemesis nemesis, History history) throws IOException, InterruptedException {
+    private void strike(Nemesis nemesis, Progress progress, History history) throws IOException, InterruptedException {
         long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
         long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
         while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history))) {
-            Struck fault = nemesis.strike();
+            Struck fault = nemesis.strike(progress);
             report(fault, history.all(Sent.class).count(), out);
             awaitAcknowledgement(history, fault.span());
         }
@@ -154,7 +155,7 @@ record Torture(
     }
 
     /** Clients see a bug only as a 500, which a fault could also cause. */
-    private void noteLoggedErrors(History history) throws IOException {
+    static void noteLoggedErrors(Path directory, History history) throws IOException {
         boolean disksWereFull = history.all(DisksFull.class).findAny().isPresent();
         try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
             for (Path log : logs) {

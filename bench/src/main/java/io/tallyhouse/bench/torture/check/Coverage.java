@@ -3,7 +3,9 @@ package io.tallyhouse.bench.torture.check;
 import io.tallyhouse.bench.torture.client.Load;
 import io.tallyhouse.bench.torture.history.Event;
 import io.tallyhouse.bench.torture.history.Event.HeadSeen;
+import io.tallyhouse.bench.torture.history.Event.Inherited;
 import io.tallyhouse.bench.torture.history.Event.Inserted;
+import io.tallyhouse.bench.torture.history.Event.Mended;
 import io.tallyhouse.bench.torture.history.Event.NameSeen;
 import io.tallyhouse.bench.torture.history.Event.Named;
 import io.tallyhouse.bench.torture.history.Event.Probed;
@@ -56,13 +58,18 @@ public final class Coverage {
                 count(
                         "  by Iceberg's client",
                         landed.stream(),
-                        sent -> sent.client().equals("iceberg"),
+                        sent -> sent.client().equals("iceberg") && !isReplacement(sent),
                         1),
                 count(
                         "  posts of events",
                         landed.stream(),
-                        sent -> sent.terms() == Terms.POST,
-                        ingest || commits.stream().anyMatch(Outcome::isPost) ? 20 : 0),
+                        Coverage::isIngest,
+                        ingest || faulty.all(Sent.class).anyMatch(Coverage::isIngest) ? 20 : 0),
+                count(
+                        "  replacements",
+                        landed.stream(),
+                        Coverage::isReplacement,
+                        loads.contains(Load.REPLACEMENTS) ? 2 : 0),
                 count("commits refused", commits.stream(), Outcome::wasRefused, 3),
                 count("commits left in doubt", commits.stream(), Outcome::isInDoubt, 0),
                 count(
@@ -80,6 +87,16 @@ public final class Coverage {
                 count("queries answered", faulty.all(Selected.class), _ -> true, sql ? 5 : 0),
                 count("inserts finished", faulty.all(Inserted.class), insert -> insert.status() == 200, sql ? 5 : 0),
                 count("uses a minute after revocation", lateUses(history), _ -> true, revocation ? 5 : 0),
+                count(
+                        "copies sent once a refusal's cause was gone",
+                        faulty.all(Mended.class),
+                        _ -> true,
+                        loads.contains(Load.TWINS) ? 5 : 0),
+                count(
+                        "names inherited",
+                        faulty.all(Inherited.class),
+                        _ -> true,
+                        loads.contains(Load.SUCCESSIONS) ? 3 : 0),
                 count("snapshots found expired", faulty.all(Probed.class), probe -> probe.status() == 410, 10),
                 count("changes of a name", faulty.all(Named.class), _ -> true, 4),
                 count("names looked up", faulty.all(NameSeen.class), _ -> true, 50),
@@ -93,6 +110,14 @@ public final class Coverage {
                 .map(count ->
                         Promise.EXERCISED.brokenBy("%s: %d of %d", count.what().strip(), count.done(), count.least()))
                 .toList();
+    }
+
+    private static boolean isIngest(Sent sent) {
+        return sent.terms() == Terms.POST && !sent.client().equals("succession");
+    }
+
+    private static boolean isReplacement(Sent sent) {
+        return sent.client().equals("iceberg") && !sent.removed().isEmpty();
     }
 
     /** A saved record does not say which loads its run had. */

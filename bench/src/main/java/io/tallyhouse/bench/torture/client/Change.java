@@ -14,9 +14,13 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** A commit, a restore or a post as it goes over the wire, with its place in the record. */
-record Change(String route, Object body, UUID key) {
+record Change(String route, Object body, UUID key, String recordedKey) {
+    private Change(String route, Object body, UUID key) {
+        this(route, body, key, key.toString());
+    }
+
     static Change commit(Caller caller, Subject table, Commit commit, Effect effect) {
-        effect.record(caller.history(), table, commit.key(), "http");
+        effect.record(caller.history(), table, commit.key().toString(), "http");
         return new Change(
                 table.route("/commits"), commit.toJson(table.handle().uuid(), _ -> Subject.SPEC), commit.key());
     }
@@ -28,15 +32,17 @@ record Change(String route, Object body, UUID key) {
     static Change restore(Caller caller, Subject table, long snapshotId) {
         UUID key = UUIDUtil.generateUuidV7();
         new Effect(Terms.RESTORE, snapshotId, Rows.NONE, Rows.NONE, List.of())
-                .record(caller.history(), table, key, "http");
+                .record(caller.history(), table, key.toString(), "http");
         return new Change(table.route("/restore"), Map.of("table-uuid", table.id(), "snapshot-id", snapshotId), key);
     }
 
-    static Change post(Caller caller, Subject table, List<Map<String, Object>> events, int... rows) {
-        UUID key = UUIDUtil.generateUuidV7();
+    /** Keys belong to a table, and the record tells apart the tables that are sent the same one. */
+    static Change post(
+            Caller caller, Subject table, String client, UUID key, List<Map<String, Object>> events, int... rows) {
+        String recordedKey = key + " of " + table.id();
         new Effect(Terms.POST, 0, Rows.of(IntStream.of(rows)), Rows.NONE, List.of())
-                .record(caller.history(), table, key, "http");
-        return new Change(table.route("/events"), events, key);
+                .record(caller.history(), table, recordedKey, client);
+        return new Change(table.route("/events"), events, key, recordedKey);
     }
 
     Reply attempt(Caller caller) {
@@ -45,7 +51,7 @@ record Change(String route, Object body, UUID key) {
                 .add(new Answered(
                         reply.span(),
                         reply.node(),
-                        key.toString(),
+                        recordedKey,
                         reply.status(),
                         reply.snapshotId(),
                         reply.complaint()));

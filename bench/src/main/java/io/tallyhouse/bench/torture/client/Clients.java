@@ -22,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** The load: for each tenant, a busy table, one that Iceberg's client shares, and tables that come and go. */
@@ -34,6 +35,10 @@ public final class Clients implements AutoCloseable {
     private static final String SHARED = "shared";
     private static final String EVENTS = "events";
     private static final String INSERTS = "inserts";
+    private static final String TWINS = "twins";
+    private static final String REPLACED = "replaced";
+    private static final Map<Load, String> OWN_TABLES =
+            Map.of(Load.INGEST, EVENTS, Load.SQL, INSERTS, Load.TWINS, TWINS, Load.REPLACEMENTS, REPLACED);
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     private record Customer(Caller caller, Map<String, Subject> tables) {
@@ -99,6 +104,11 @@ public final class Clients implements AutoCloseable {
         loads.forEach(load -> customers.forEach(customer -> startMore(load, customer)));
     }
 
+    /** The UUIDs of the tables that clients of every node commit to without a rest. */
+    public Set<String> busyTables() {
+        return customers.stream().map(customer -> customer.table(BUSY).id()).collect(Collectors.toSet());
+    }
+
     public void start() {
         ready.countDown();
     }
@@ -141,19 +151,15 @@ public final class Clients implements AutoCloseable {
 
     private List<String> tableNames() {
         List<String> names = new ArrayList<>(List.of(BUSY, SHARED));
-        if (loads.contains(Load.INGEST)) {
-            names.add(EVENTS);
-        }
-        if (loads.contains(Load.SQL)) {
-            names.add(INSERTS);
-        }
+        loads.stream().sorted().map(OWN_TABLES::get).filter(Objects::nonNull).forEach(names::add);
         return names;
     }
 
     private static Subject create(Tenant owner, Tenant tenant, String name) {
         TableIdentifier table = TableIdentifier.of(Subject.NAMESPACE, name);
-        owner.createTable(table, Subject.SCHEMA, Subject.SPEC, Subject.PROPERTIES);
-        return new Subject(tenant, Patient.get(() -> tenant.table(table)));
+        owner.createTable(
+                table, Subject.SCHEMA, Subject.SPEC, name.equals(REPLACED) ? Subject.UNCOMPACTED : Subject.PROPERTIES);
+        return Subject.named(tenant, name);
     }
 
     private void startBusy(Caller parent, Subject table) {
@@ -185,8 +191,7 @@ public final class Clients implements AutoCloseable {
         repeat(parent, 8_000, caller -> new Watcher(caller, table)::tagAndRestore);
         for (Address node : nodes) {
             repeat(parent, 1_000, caller -> {
-                Engine engine = new Engine(caller, table, node);
-                engines.add(engine);
+                Engine engine = engine(caller, table, node);
                 List<Runnable> jobs = List.of(engine::scan, engine::append, engine::append, engine::append);
                 return () -> jobs.get(caller.random().nextInt(jobs.size())).run();
             });
@@ -204,7 +209,24 @@ public final class Clients implements AutoCloseable {
                 repeat(parent, 2_000, caller -> new Analyst(caller, customer.table(INSERTS))::insert);
             }
             case REVOCATION -> repeat(parent, 6_000, caller -> new Revoker(caller, house, busy)::run);
+            case TWINS -> repeat(parent, 500, caller -> new Twin(caller, customer.table(TWINS))::run);
+            case SUCCESSIONS -> repeat(parent, 1_000, caller -> new Succession(caller)::reign);
+            case REPLACEMENTS -> startReplacements(parent, customer.table(REPLACED));
         }
+    }
+
+    private void startReplacements(Caller parent, Subject table) {
+        repeat(parent, 3_000, caller -> new Writer(caller, table)::append);
+        repeat(parent, 1_000, caller -> () -> new Watcher(caller, table).readPinned(1_000));
+        for (Address node : nodes) {
+            repeat(parent, 6_000, caller -> engine(caller, table, node)::replace);
+        }
+    }
+
+    private Engine engine(Caller caller, Subject table, Address node) {
+        Engine engine = new Engine(caller, table, node);
+        engines.add(engine);
+        return engine;
     }
 
     private void startPosts(Caller parent, Subject busy, Subject events) {

@@ -5,7 +5,6 @@ import io.tallyhouse.bench.torture.history.Event.Terms;
 import io.tallyhouse.bench.torture.history.History;
 import io.tallyhouse.bench.torture.history.Rows;
 import java.util.List;
-import java.util.UUID;
 import org.apache.iceberg.DataFile;
 
 /** What a commit does to a table's rows if it lands. */
@@ -15,11 +14,11 @@ record Effect(Terms terms, long snapshotId, Rows added, Rows removed, List<Strin
                 terms, snapshotId, table.rowsIn(files.stream().map(DataFile::location)), Rows.NONE, List.of());
     }
 
-    void record(History history, Subject table, UUID key, String client) {
+    void record(History history, Subject table, String key, String client) {
         history.add(new Sent(
                 history.since(history.nowUs()),
                 table.id(),
-                key.toString(),
+                key,
                 client,
                 terms,
                 snapshotId,

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -87,7 +88,31 @@ final class Engine implements AutoCloseable {
                     return transaction;
                 })
                 .ifPresent(transaction ->
-                        commit(transaction, table.rowsIn(files.stream().map(DataFile::location))));
+                        commit(transaction, table.rowsIn(files.stream().map(DataFile::location)), Rows.NONE));
+    }
+
+    /** Puts one row in place of those that it loaded. Any that have landed since must stop it. */
+    void replace() {
+        DataFile file = table.uploadRow();
+        Listing head = Listing.fetch(caller, table.route("/files"));
+        Rows discarded = table.rowsIn(head.data().stream().map(Listing.File::location));
+        unlessDown(() -> {
+                    Transaction transaction = catalog.buildTable(
+                                    SessionCatalog.SessionContext.createEmpty(),
+                                    table.handle().name(),
+                                    Subject.SCHEMA)
+                            .withPartitionSpec(Subject.SPEC)
+                            .withProperties(Subject.UNCOMPACTED)
+                            .replaceTransaction();
+                    transaction.newFastAppend().appendFile(file).commit();
+                    return transaction;
+                })
+                .filter(transaction -> head.last().isSuccess()
+                        && transaction.table().currentSnapshot().sequenceNumber() == head.snapshotId() + 1)
+                .ifPresent(transaction -> {
+                    caller.rest(500);
+                    commit(transaction, table.rowsIn(Stream.of(file.location())), discarded);
+                });
     }
 
     /** Plans a scan from the rendered manifests, some time after the load that holds them. */
@@ -135,7 +160,7 @@ final class Engine implements AutoCloseable {
     }
 
     /** A transaction moves to a newer base when it commits, so it is recorded afterwards, with the snapshot that it built. */
-    private void commit(Transaction transaction, Rows rows) {
+    private void commit(Transaction transaction, Rows added, Rows removed) {
         History history = caller.history();
         long beginUs = history.nowUs();
         int status = 200;
@@ -149,7 +174,7 @@ final class Engine implements AutoCloseable {
         Span span = history.since(beginUs);
         long snapshotId = transaction.table().currentSnapshot().sequenceNumber();
         String key = UUID.randomUUID().toString();
-        history.add(new Sent(span, table.id(), key, "iceberg", Terms.BASE, snapshotId - 1, rows, Rows.NONE, List.of()));
+        history.add(new Sent(span, table.id(), key, "iceberg", Terms.BASE, snapshotId - 1, added, removed, List.of()));
         history.add(new Answered(span, node, key, status, status == 200 ? snapshotId : 0, complaint));
     }
 

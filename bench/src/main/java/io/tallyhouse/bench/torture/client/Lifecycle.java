@@ -7,26 +7,12 @@ import io.tallyhouse.bench.torture.history.Event.Named;
 import io.tallyhouse.bench.torture.history.Span;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Takes table after table from a raced create, through a rename, to its drop, always under the same two names. */
 final class Lifecycle {
     private static final String FIRST_NAME = "young";
     private static final String SECOND_NAME = "old";
-
-    private record Request(
-            String method, String route, @Nullable Object body, UUID key) {
-        Request(String method, String route, @Nullable Object body) {
-            this(method, route, body, UUIDUtil.generateUuidV7());
-        }
-
-        Reply settle(Caller caller) {
-            return caller.insist(() -> caller.send(method, route, body, key));
-        }
-    }
 
     private final Caller caller;
     private final String tables;
@@ -56,24 +42,20 @@ final class Lifecycle {
         String uuid = raceCreates();
         // These must get their first answers, and leave the new table alone.
         lastRound.forEach(request -> caller.expectSuccess(request.settle(caller), "a late resend of " + request));
-        Subject table =
-                new Subject(caller.tenant(), Patient.get(() -> caller.tenant().table(identifier(FIRST_NAME))));
+        Subject table = Subject.named(caller.tenant(), FIRST_NAME);
         Change append =
                 Change.append(caller, table, List.of(Patient.get(table::uploadRow), Patient.get(table::uploadRow)));
         append.settle(caller);
         restoreTheLastTable(table);
         lastUuid = uuid;
         try (Pinned pin = Pinned.head(caller, table)) {
-            Request rename = new Request(
-                    "POST",
-                    Subject.prefix(caller.tenant()) + "/tables/rename",
-                    Map.of("source", identifier(FIRST_NAME), "destination", identifier(SECOND_NAME)));
-            Span renamed = mustSucceed(rename);
+            Request rename = Request.rename(caller, FIRST_NAME, SECOND_NAME);
+            Span renamed = rename.mustSucceed(caller).span();
             named(renamed, FIRST_NAME, Event.ABSENT);
             named(renamed, SECOND_NAME, uuid);
             append.attempt(caller);
-            Request drop = new Request("DELETE", tables + "/" + SECOND_NAME, null);
-            named(mustSucceed(drop), SECOND_NAME, Event.ABSENT);
+            Request drop = Request.drop(caller, SECOND_NAME);
+            named(drop.mustSucceed(caller).span(), SECOND_NAME, Event.ABSENT);
             lastRound = List.of(rename, drop);
             caller.rest(1_500);
             append.attempt(caller);
@@ -94,10 +76,8 @@ final class Lifecycle {
     }
 
     private String raceCreates() {
-        Map<String, Object> body = Map.of(
-                "name", FIRST_NAME, "schema", Subject.SCHEMA, "partition-spec", Subject.SPEC, "stage-create", false);
-        List<Reply> replies =
-                Patient.together(caller, 2, (racer, _) -> new Request("POST", tables, body).settle(racer));
+        List<Reply> replies = Patient.together(
+                caller, 2, (racer, _) -> Request.create(racer, FIRST_NAME).settle(racer));
         List<Reply> won = replies.stream().filter(Reply::isSuccess).toList();
         if (won.size() != 1) {
             throw new IllegalStateException("of two creates of a free name, one must win: " + replies);
@@ -107,19 +87,11 @@ final class Lifecycle {
         return uuid;
     }
 
-    private Span mustSucceed(Request request) {
-        return request.settle(caller).orThrow(request.toString()).span();
-    }
-
     private void named(Span span, String name, String table) {
         caller.history().add(new Named(span, tables + "/" + name, table));
     }
 
     private void seen(Reply reply, String name, String table) {
         caller.history().add(new NameSeen(reply.span(), reply.node(), tables + "/" + name, table));
-    }
-
-    private static TableIdentifier identifier(String name) {
-        return TableIdentifier.of(Subject.NAMESPACE, name);
     }
 }

@@ -4,5 +4,8 @@ package io.tallyhouse.bench.torture.client;
 public enum Load {
     INGEST,
     SQL,
-    REVOCATION
+    REVOCATION,
+    TWINS,
+    SUCCESSIONS,
+    REPLACEMENTS
 }

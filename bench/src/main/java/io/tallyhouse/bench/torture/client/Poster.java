@@ -5,7 +5,9 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.iceberg.util.UUIDUtil;
 
 /** Posts events, which the server batches into files and commits. */
 final class Poster {
@@ -31,10 +33,20 @@ final class Poster {
         post(Map.of("field_" + caller.random().nextInt(NEW_FIELDS), "text"));
     }
 
+    /** The same bytes for every new table. */
+    Change repeatable(UUID key) {
+        return change("succession", key, Map.of(), table.newRow());
+    }
+
     private void post(Map<String, Object> more) {
         int[] rows = IntStream.generate(table::newRow)
                 .limit(1 + caller.random().nextInt(MOST_EVENTS))
                 .toArray();
+        caller.expectSuccess(
+                writer.send(change("http", UUIDUtil.generateUuidV7(), more, rows)), "a post to " + table.id());
+    }
+
+    private Change change(String client, UUID key, Map<String, Object> more, int... rows) {
         List<Map<String, Object>> events = IntStream.of(rows)
                 .mapToObj(row -> {
                     Map<String, Object> event = new HashMap<>(more);
@@ -45,6 +57,6 @@ final class Poster {
                     return event;
                 })
                 .toList();
-        caller.expectSuccess(writer.send(Change.post(caller, table, events, rows)), "a post to " + table.id());
+        return Change.post(caller, table, client, key, events, rows);
     }
 }

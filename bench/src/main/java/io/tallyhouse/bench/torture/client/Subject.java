@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.torture.client;
 
+import com.google.common.collect.ImmutableMap;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.torture.history.Rows;
 import io.tallyhouse.client.Table;
@@ -21,6 +22,7 @@ import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** A table under test. Each file that is uploaded has one row, whose id is new, so a row shows which commit it is of. */
 final class Subject {
@@ -30,6 +32,11 @@ final class Subject {
     /** An engine's commit gets one try, since the record must know its base. */
     static final Map<String, String> PROPERTIES =
             Map.of("history.expire.max-snapshots-to-keep", "20", "commit.retry.num-retries", "0");
+    /** The rows of each file are then known without reading it. */
+    static final Map<String, String> UNCOMPACTED = ImmutableMap.<String, String>builder()
+            .putAll(PROPERTIES)
+            .put("compaction.enabled", "false")
+            .buildOrThrow();
 
     private static final int PARTITIONS = 2;
     private static final int ID_FIELD = 2;
@@ -42,6 +49,10 @@ final class Subject {
     Subject(Tenant tenant, Table handle) {
         this.handle = handle;
         this.route = tables(tenant) + "/" + handle.name().name();
+    }
+
+    static Subject named(Tenant tenant, String name) {
+        return new Subject(tenant, Patient.get(() -> tenant.table(TableIdentifier.of(NAMESPACE, name))));
     }
 
     static String prefix(Tenant tenant) {
@@ -85,14 +96,16 @@ final class Subject {
     }
 
     DataFile uploadRow() {
-        int row = newRow();
-        String location = handle.location() + "/data/row-" + row + ".parquet";
-        return DataFiles.builder(SPEC)
-                .withPath(location)
-                .withFileSizeInBytes(upload(location, row))
-                .withPartition(partitionOf(row))
-                .withRecordCount(1)
-                .build();
+        return uploadFileOf(newRow());
+    }
+
+    DataFile uploadFileOf(int row) {
+        return describe(row, upload(locationOf(row), row));
+    }
+
+    /** The file that {@link #uploadFileOf} would store. */
+    DataFile describeFileOf(int row) {
+        return describe(row, make(locationOf(row), row).length);
     }
 
     DeleteFile uploadDeleteOf(int row) {
@@ -106,11 +119,29 @@ final class Subject {
                 .build();
     }
 
+    private DataFile describe(int row, int sizeBytes) {
+        return DataFiles.builder(SPEC)
+                .withPath(locationOf(row))
+                .withFileSizeInBytes(sizeBytes)
+                .withPartition(partitionOf(row))
+                .withRecordCount(1)
+                .build();
+    }
+
+    private String locationOf(int row) {
+        return handle.location() + "/data/row-" + row + ".parquet";
+    }
+
     private int upload(String location, int row) {
-        byte[] parquet = new EventFile(row, TimeUnit.MICROSECONDS.convert(timeOf(row)), 2, 1).parquet();
-        contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row)));
+        byte[] parquet = make(location, row);
         handle.storage().put(location, parquet);
         return parquet.length;
+    }
+
+    private byte[] make(String location, int row) {
+        byte[] parquet = new EventFile(row, TimeUnit.MICROSECONDS.convert(timeOf(row)), 2, 1).parquet();
+        contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row)));
+        return parquet;
     }
 
     private static PartitionData partitionOf(int row) {

@@ -65,7 +65,8 @@ final class Watcher {
                 try (Pinned pin = Pinned.of(caller, table, reply)) {
                     pin.read(Keeper.SAMPLE);
                 }
-                Change.restore(caller, table, snapshotId).settleTwice(caller);
+                caller.expectSuccess(
+                        Change.restore(caller, table, snapshotId).settleTwice(caller), "a restore of " + table.id());
             } else {
                 caller.history()
                         .add(new Kept(reply.span(), table.id(), snapshotId, tag, Long.MAX_VALUE, reply.toString()));

@@ -52,7 +52,8 @@ final class Writer {
         List<DataFile> files = uploadRows(2);
         Commit commit = Commit.append(files);
         History history = caller.history();
-        Effect.append(table, files, Terms.ANY_HEAD, 0).record(history, table, commit.key(), "java");
+        Effect.append(table, files, Terms.ANY_HEAD, 0)
+                .record(history, table, commit.key().toString(), "java");
         long beginUs = history.nowUs();
         try {
             long snapshotId = table.handle().commit(commit);

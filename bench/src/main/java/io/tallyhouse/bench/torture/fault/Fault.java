@@ -40,7 +40,9 @@ public enum Fault {
     /** A node is added, another is drained and resumed, and the first is removed. */
     DRAIN,
     /** A node is added and dies for good, and its replacement is added and removed. */
-    REPLACE;
+    REPLACE,
+    /** One node's syncs never return, and at times nor do its reads. Meanwhile a second node reboots. */
+    HUNG_DISK;
 
     /** A run that names no faults has these, so that an old seed draws what it always did. */
     public static List<Fault> basic() {
@@ -50,10 +52,10 @@ public enum Fault {
     /** It strikes only when everything has three copies. */
     boolean needsWholeCluster() {
         return EnumSet.range(EMPTY_DISK, OLD_DISK_BESIDE_LAGGARD).contains(this)
-                || EnumSet.range(FULL_DISK, REPLACE).contains(this);
+                || EnumSet.range(FULL_DISK, HUNG_DISK).contains(this);
     }
 
     boolean needsImpairments() {
-        return EnumSet.range(CLOCK_STEP, FULL_DISK_ALL).contains(this);
+        return EnumSet.range(CLOCK_STEP, FULL_DISK_ALL).contains(this) || this == HUNG_DISK;
     }
 }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Gives one node's process a wrong clock, or a slow or full disk, and leaves the machine alone. It needs Linux and a C
+ * Gives one node's process a wrong clock, or a slow, hung or full disk, and leaves the machine alone. It needs Linux and a C
  * compiler, for the library {@code impairments.c}, which reads these controls from a shared file.
  */
 public final class Impairments {
@@ -25,7 +25,9 @@ public final class Impairments {
         CLOCK_STEP_SECONDS,
         SYNC_DELAY_MICROS,
         SPACE_IS_LIMITED,
-        FREE_BYTES
+        FREE_BYTES,
+        SYNCS_HANG,
+        READS_HANG
     }
 
     private final Path controls;
@@ -65,6 +67,14 @@ public final class Impairments {
         set(Control.CLOCK_STEP_SECONDS, 0);
         set(Control.SYNC_DELAY_MICROS, 0);
         set(Control.SPACE_IS_LIMITED, 0);
+        set(Control.SYNCS_HANG, 0);
+        set(Control.READS_HANG, 0);
+    }
+
+    /** What hangs goes on after {@link #clear}. */
+    void hangDisk(boolean readsToo) throws IOException {
+        set(Control.SYNCS_HANG, 1);
+        set(Control.READS_HANG, readsToo ? 1 : 0);
     }
 
     void stepClock(Duration step) throws IOException {

@@ -23,6 +23,9 @@ public final class Nemesis implements AutoCloseable {
             List.of(Duration.ofSeconds(3), Duration.ofSeconds(90), Duration.ofMinutes(20), Duration.ofDays(4));
     private static final List<Duration> SYNC_DELAYS =
             List.of(Duration.ofMillis(20), Duration.ofMillis(400), Duration.ofSeconds(3));
+    /** Two nodes that have been without the third for this long must each survive a reboot. */
+    private static final Duration UNTIL_KEPT_OUT = Duration.ofSeconds(30);
+
     private static final int MOST_FREE_BYTES = 200_000;
 
     private final List<Machine> machines;
@@ -72,11 +75,12 @@ public final class Nemesis implements AutoCloseable {
         operator.awaitRedundancy();
     }
 
-    /** Every kind comes once before any comes again. */
-    public Struck strike() throws IOException, InterruptedException {
+    /** Every kind comes once before any comes again. A hung disk comes last, so that old seeds begin as they did. */
+    public Struck strike(Progress progress) throws IOException, InterruptedException {
         if (deck.isEmpty()) {
-            deck.addAll(kinds);
+            kinds.stream().filter(kind -> kind != Fault.HUNG_DISK).forEach(deck::add);
             Collections.shuffle(deck, seeds);
+            kinds.stream().filter(kind -> kind == Fault.HUNG_DISK).forEach(deck::addFirst);
         }
         Fault fault = deck.removeLast();
         random = new Random(seeds.nextLong());
@@ -87,7 +91,7 @@ public final class Nemesis implements AutoCloseable {
             operator.awaitRedundancy();
         }
         long beginUs = history.nowUs();
-        inflict(fault, victim);
+        inflict(fault, victim, progress);
         network.heal();
         for (Impairments impaired : impairments.values()) {
             impaired.clear();
@@ -104,7 +108,7 @@ public final class Nemesis implements AutoCloseable {
         reshaper.close();
     }
 
-    private void inflict(Fault fault, Machine victim) throws IOException, InterruptedException {
+    private void inflict(Fault fault, Machine victim, Progress progress) throws IOException, InterruptedException {
         Machine second = otherThan(victim).get(random.nextInt(2));
         switch (fault) {
             case KILL -> victim.kill();
@@ -140,6 +144,7 @@ public final class Nemesis implements AutoCloseable {
             case ADD_SHARD -> reshaper.addShard(random);
             case DRAIN -> reshaper.drain(victim, random);
             case REPLACE -> reshaper.replace(random);
+            case HUNG_DISK -> hangDisk(victim, second, progress);
         }
         pause(2_000, 9_000);
         if (fault == Fault.PAUSE) {
@@ -173,6 +178,15 @@ public final class Nemesis implements AutoCloseable {
             network.heal();
             pause(10_000, 12_000);
         }
+    }
+
+    private void hangDisk(Machine victim, Machine second, Progress progress) throws IOException, InterruptedException {
+        impaired(victim).hangDisk(random.nextBoolean());
+        Thread.sleep(UNTIL_KEPT_OUT);
+        progress.await(victim + "'s disk hung");
+        powerOff(List.of(second));
+        second.start();
+        progress.await(victim + "'s disk hung, and " + second + " had rebooted");
     }
 
     /** It lasts longer than other faults, so that logs outgrow the files that they have. */

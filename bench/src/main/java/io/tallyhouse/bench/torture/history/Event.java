@@ -74,6 +74,12 @@ public sealed interface Event {
     /** A statement, from its submission to its end. */
     record Inserted(Span span, String table, Rows rows, int status) implements Event {}
 
+    /** A table took a name, got the requests that its last table had got, and gave the name up. */
+    record Inherited(Span span, String table) implements Event {}
+
+    /** A commit was refused, the cause was removed, and a copy of it was answered. */
+    record Mended(Span span, String key) implements Event {}
+
     record Revoked(Span span, String credential) implements Event {}
 
     /** A request with a credential's token, or with the storage keys that it was given. */

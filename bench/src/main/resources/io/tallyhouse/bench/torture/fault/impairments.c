@@ -1,4 +1,4 @@
-/* Preloaded into one node, to give that process alone a wrong clock, a slow disk or a full one. See Impairments.java. */
+/* Preloaded into one node, to give that process alone a wrong clock, or a slow, hung or full disk. See Impairments.java. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -19,7 +19,7 @@
 #define REAL(name) ({ static __typeof__(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
 
 static struct controls {
-  _Atomic int64_t clock_step_seconds, sync_delay_micros, space_is_limited, free_bytes;
+  _Atomic int64_t clock_step_seconds, sync_delay_micros, space_is_limited, free_bytes, syncs_hang, reads_hang;
 } unimpaired, *controls = &unimpaired;
 static const char *disk;
 
@@ -47,7 +47,14 @@ int gettimeofday(struct timeval *restrict now, void *restrict zone) {
   return result;
 }
 
+static void hang_while(_Atomic int64_t *control) {
+  while (*control) {
+    usleep(20000);
+  }
+}
+
 static void delay_sync(void) {
+  hang_while(&controls->syncs_hang);
   if (controls->sync_delay_micros > 0) {
     usleep(controls->sync_delay_micros);
   }
@@ -57,19 +64,29 @@ int fsync(int file) { return delay_sync(), REAL(fsync)(file); }
 
 int fdatasync(int file) { return delay_sync(), REAL(fdatasync)(file); }
 
-static int is_limited(const char *path) {
-  return controls->space_is_limited && strncmp(path, disk, strlen(disk)) == 0;
+static int is_on_disk(const char *path) { return strncmp(path, disk, strlen(disk)) == 0; }
+
+static int is_open_on_disk(int file) {
+  char link[32], path[PATH_MAX] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  return readlink(link, path, sizeof path - 1) >= 0 && is_on_disk(path);
 }
+
+ssize_t pread(int file, void *bytes, size_t count, off_t offset) {
+  if (controls->reads_hang && is_open_on_disk(file)) {
+    hang_while(&controls->reads_hang);
+  }
+  return REAL(pread)(file, bytes, count, offset);
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) { return pread(file, bytes, count, offset); }
+
+static int is_limited(const char *path) { return controls->space_is_limited && is_on_disk(path); }
 
 /* As on a real disk, only growth needs room. A negative offset means the file's own. */
 static int lacks_room(int file, off_t offset, size_t count) {
-  char link[32], path[PATH_MAX] = "";
   struct stat status;
-  if (!controls->space_is_limited || fstat(file, &status) != 0 || !S_ISREG(status.st_mode)) {
-    return 0;
-  }
-  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-  if (readlink(link, path, sizeof path - 1) < 0 || !is_limited(path)) {
+  if (!controls->space_is_limited || fstat(file, &status) != 0 || !S_ISREG(status.st_mode) || !is_open_on_disk(file)) {
     return 0;
   }
   if (offset < 0) {
