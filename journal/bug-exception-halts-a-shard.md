@@ -10,9 +10,10 @@ unknown, which is never a lie, even for a later step of a large commit. Tidying 
 hour. What may differ between replicas still halts, since refusing on one would fork it: a failed read, a row that does not parse, an unknown
 command, or an `Error` such as a full heap. An undo log would have been shorter, but costs a read for each write.
 
-A seeded fuzzer sends commits, pins and restores with awkward numbers and texts, between rounds of cleanup. It found no exception in 600 seeds with the guard switched off. It does not cover the home shard's or the
-query ledger's commands, which have only the guard.
+A seeded fuzzer sends commits, pins and restores with awkward numbers and texts, between rounds of cleanup. It found no exception in 600 seeds with the guard switched off. Two more make every request
+that a tenant can make of its home shard, and every command of the ledger of queries, late, twice and in any order. They found no exception in 300 and 40 seeds. With one planted in each
+machine, 12 and 5 of 40 seeds failed. The operator's commands to the registry have only the guard.
 
 **Cost.** Each write passes through one more sorted map. Not measured.
 
-**Tests.** `ShardMachineTest` for the guard, which failed with it switched off, and `HostileCommandsTest`, which takes `-Dseeds=N` for longer runs.
+**Tests.** `ShardMachineTest` for the guard, which failed with it switched off, and `HostileCommandsTest`, `HostileNamesTest` and `HostileQueriesTest`, which take `-Dseeds=N` for longer runs.

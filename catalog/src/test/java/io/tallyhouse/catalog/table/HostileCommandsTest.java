@@ -1,12 +1,13 @@
 package io.tallyhouse.catalog.table;
 
+import static io.tallyhouse.catalog.Awkward.number;
+import static io.tallyhouse.catalog.Awkward.text;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
+import io.tallyhouse.catalog.Awkward;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -15,35 +16,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
-import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sound requests in which numbers, texts and choices are replaced by awkward ones. None may meet a bug in the shard. */
 final class HostileCommandsTest {
-    private static final long[] NUMBERS = {
-        Long.MIN_VALUE, Integer.MIN_VALUE, -2, -1, 0, 1, 2, 3, 9, Integer.MAX_VALUE, Long.MAX_VALUE - 1, Long.MAX_VALUE
-    };
-    private static final List<String> TEXTS = List.of(
-            "", "\0", "a\0b", "\uffff", "🚀", "main", "f1", "x".repeat(255), "ffffffff-ffff-7fff-bfff-ffffffffffff");
-
     private final EventsTable table = new EventsTable(EventsTable.keepingLast(3));
     private int files;
 
-    static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 40));
-    }
-
     @ParameterizedTest
-    @MethodSource("seeds")
+    @MethodSource("io.tallyhouse.catalog.Awkward#seeds")
     void eachLandsOrIsRefusedForAReasonAndTheTableGoesOn(long seed) {
         Random random = new Random(seed);
         for (int step = 0; step < 150; step++) {
-            try {
-                send(random);
-            } catch (RequestException refusal) {
-                assertThat(refusal.failure()).as(refusal.getMessage()).isNotEqualTo(Failure.UNKNOWN);
-            }
+            Awkward.landsOrIsRefused(() -> send(random));
             if (random.nextInt(10) == 0) {
                 table.memory.advance(Duration.ofMinutes(random.nextInt(90)));
                 table.collect();
@@ -128,13 +114,5 @@ final class HostileCommandsTest {
         } else if (field.isRepeated() && !field.isMapField() && message.getRepeatedFieldCount(field) > 0) {
             spoil(message.getRepeatedFieldBuilder(field, 0), random);
         }
-    }
-
-    private static long number(Random random) {
-        return NUMBERS[random.nextInt(NUMBERS.length)];
-    }
-
-    private static String text(Random random) {
-        return TEXTS.get(random.nextInt(TEXTS.size()));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.worker.StockReader.Row;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.TestWorker;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -31,6 +33,8 @@ class RandomEditsTest {
     private static final Schema USER = SCHEMA.select("user");
     private static final int USERS = 30;
     private static final int STEPS = 80;
+    private static final List<String> CALLS_OF_A_MERGE =
+            List.of("after beginCompaction", "before pin", "after pin", "before commit", "after commit");
 
     /** @param partition empty before the table is partitioned */
     private record Event(long id, long user, String partition) {}
@@ -44,6 +48,10 @@ class RandomEditsTest {
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 6));
+    }
+
+    static LongStream youngTables() {
+        return LongStream.range(0, Long.getLong("seeds", 20));
     }
 
     @ParameterizedTest
@@ -83,6 +91,44 @@ class RandomEditsTest {
         assertThat(interrupted.counted("compaction.failed.partitions") + rival.counted("compaction.failed.partitions"))
                 .isZero();
         assertThat(interrupted.problems()).isEmpty();
+    }
+
+    /** A young table's first spec arrives between any two calls of a merge, and upserts go on. */
+    @ParameterizedTest
+    @MethodSource("youngTables")
+    void norWhenTheTableIsPartitionedDuringAMerge(long seed) {
+        random = new Random(seed * 7919);
+        IntStream.range(0, 12).forEach(_ -> edit());
+        upsert();
+        warehouse.worker.calls.onAny(event -> {
+            if (CALLS_OF_A_MERGE.contains(event) && table.head().getSpecId() == 0 && random.nextInt(4) == 0) {
+                table.partitionBy("region");
+                IntStream.range(0, random.nextInt(30)).forEach(_ -> upsert());
+                edit();
+            }
+        });
+
+        for (int turn = 0; turn < 3; turn++) {
+            warehouse.advance(Warehouse.QUIET);
+            warehouse.worker.compactor.compact(table.id);
+            assertThat(table.ids())
+                    .as("turn %d", turn)
+                    .isEqualTo(events.stream().map(Event::id).sorted().toList());
+            upsert();
+        }
+        assertThat(warehouse.worker.counted("compaction.commits", "outcome", "landed"))
+                .isPositive();
+    }
+
+    /** One commit deletes a user's rows in all partitions, and adds a new one. */
+    private void upsert() {
+        Event event = new Event(nextId++, random.nextInt(USERS), table.head().getSpecId() == 0 ? "" : "eu");
+        FileEntry key = table.writer.equalityDeletes(USER, List.of(TestTable.record(USER.asStruct(), event.user())));
+        FileEntry row = table.writer.data(List.of(TestTable.record(SCHEMA.asStruct(), event.id(), "eu", event.user())));
+        long snapshotId = table.commit(Operation.OVERWRITE, List.of(key, row), List.of());
+        events.removeIf(old -> old.user() == event.user());
+        events.add(event);
+        eventsBySnapshot.put(snapshotId, List.copyOf(events));
     }
 
     private void edit() {
