@@ -27,4 +27,4 @@ lending a copy reopened the rows, and now only a failed flush does.
 of its rows, as before. Speed was not measured.
 
 **Tests.** In `BadDiskTest`: `aDamagedReplicaKeepsTheCommandsThatOnlyItHas`, `theOnlyReplicaKeepsItsDamagedRowsAndServesTheRest`, `rowsThatGiveReadErrorsAreMended` and
-`aGroupIsNotHealthyBeforeUnreadDamageIsMended`. `RowsTest#aCheckGivesWayToAStop` covers the stop. The needless reopening has no test of its own.
+`aGroupIsNotHealthyBeforeUnreadDamageIsMended`. `RowsTest#aCheckGivesWayToAStop` covers the stop. `BadDiskTest#aCheckpointThatFailsLeavesHealthyRowsOpen` covers the reopening.

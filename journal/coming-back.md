@@ -149,7 +149,7 @@ So a wrong disk now only spoils the mark as a proof, and the right one returns a
 
 None gave a wrong answer. Random seeds are blind to some of the rules, though. With the readmission skipped, with the
 demotion sent early, or with the pair's proof left out, 3,600 seeds each still passed. `MemberOutTest` scripts the first and
-fails without it, and `RecoveryTest` has the last. The second rests on reasoning alone.
+fails without it, and `RecoveryTest` has the last. The second got [its test](what-the-tests-missed.md#tests-that-could-hide-a-bug) much later.
 
 ## What we got wrong
 

@@ -45,7 +45,7 @@ The JDK's figure for the machine's load ignores `taskset`, so the meter reads th
 - **A patience of 1 s at the cores made refusals slow,** which the old test of overload caught. All queues now have the same rules.
 
 One failure we could not mend. A tenant that uses 85% of what each of a crowd gets is slow to recover from the crowd's start, when everything runs long and is charged so:
-its commits waited up to 3.7 s. The test's light tenant now uses a third. And beside a crowd, a large honest tenant's long requests get one member's share, as they must.
+its commits waited up to 3.7 s. The test's light tenant then used a third; [the heavier one is back](what-the-tests-missed.md#tests-that-could-hide-a-bug). And beside a crowd, a large honest tenant's long requests get one member's share, as they must.
 
 ## Old against new
 

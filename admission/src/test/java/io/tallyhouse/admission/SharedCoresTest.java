@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mixed traffic on a modelled {@link Machine}. */
@@ -55,6 +56,22 @@ class SharedCoresTest {
 
         assertThat(all).allMatch(sender -> sender.refused == 0);
         assertThat(honest).allMatch(sender -> sender.longestWaitMs == 0);
+    }
+
+    /** One of the crowd gets 18 ms of CPU a second. A tenant's number decides when in the second it sends. */
+    @ParameterizedTest
+    @CsvSource({"1002, 12, 0", "1023, 12, 0", "1002, 15, 0", "1023, 15, 600"})
+    void aTenantWaitsBesideACrowdOnlyIfItIsNearlyAsHeavyAndThenBriefly(int tenant, int cpuMs, int mostWaitMs) {
+        Sender large = new Sender(tenant, Work.COMMIT, 200_000, cpuMs).at(1);
+        List<Sender> all = new ArrayList<>(
+                List.of(commits(1001).at(3000), large, creates(1003).at(2)));
+        IntStream.rangeClosed(1, 300)
+                .forEach(offender -> all.add(listings(offender).from(1)));
+
+        machine.run(SECONDS, all);
+
+        assertThat(large.done).isEqualTo(SECONDS);
+        assertThat(large.longestWaitMs).isLessThanOrEqualTo(mostWaitMs);
     }
 
     @Test

@@ -4,6 +4,8 @@ import static io.tallyhouse.replication.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.wire.CopyRequest;
+import io.tallyhouse.transport.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +102,25 @@ class BadDiskTest {
         cluster.start("c");
 
         assertThat(cluster.countOn("c")).isEqualTo(20);
+    }
+
+    /** RocksDB makes no checkpoint where a directory is in the way, and names a new manifest at each opening. */
+    @Test
+    void aCheckpointThatFailsLeavesHealthyRowsOpen() throws IOException {
+        Path current = a.directory.resolve("groups/1/rows/CURRENT");
+        String manifest = Files.readString(current);
+        Files.createDirectories(a.directory.resolve("groups/1/outgoing/0000000000000007"));
+        CopyRequest open =
+                CopyRequest.newBuilder().setGroup(1).setCopyId(7).setOpen(true).build();
+
+        assertThat(cluster.network
+                        .join("borrower")
+                        .call("a", Service.CHECKPOINT, open.toByteString(), Duration.ofMinutes(1)))
+                .failsWithin(Duration.ofMinutes(1));
+
+        cluster.propose("a", "x");
+        assertThat(cluster.countOn("a")).isOne();
+        assertThat(current).hasContent(manifest);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import static io.tallyhouse.replication.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,6 +137,25 @@ class ComingBackTest {
         cluster.start("d");
 
         assertThat(cluster.countOn("d")).isEqualTo(5);
+    }
+
+    /** The dead one may hold an acknowledgement from before the reboot, which must never complete a majority. */
+    @Test
+    void theOthersThenLeaveTheirTerm() throws IOException {
+        cluster = new TestCluster(directory, 1, Map.of(), "a", "b", "c", "d", "e");
+        cluster.awaitHealthy();
+        cluster.makeLeader("a");
+        cluster.fill("a", 5);
+        DoubleSupplier elections = () -> Stream.of("a", "b", "c", "d")
+                .mapToDouble(id -> cluster.node(id).count("elections"))
+                .sum();
+        cluster.node("e").crash();
+        cluster.node("d").losePower();
+        double before = elections.getAsDouble() - cluster.node("d").count("elections");
+
+        cluster.start("d");
+
+        eventually().until(() -> elections.getAsDouble() > before);
     }
 
     @Test

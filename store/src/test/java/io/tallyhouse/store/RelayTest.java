@@ -173,6 +173,32 @@ class RelayTest extends ThreeNodeTest {
     }
 
     @Test
+    void ofTwoUploadsAcrossAPartitionOnlyTheMajoritysIsEverRead() throws Exception {
+        cluster.keepNobodyOut();
+        long ballot = freshBallot();
+        CompletableFuture<Void> relayed = new CompletableFuture<>();
+        CompletableFuture<Void> late = new CompletableFuture<>();
+        cluster.intercept((from, to, request) -> {
+            if (from.equals("a") && request.getAccept().getRelayed()) {
+                relayed.complete(null);
+            }
+            return from.equals("a") || to.equals("a") ? late : AT_ONCE;
+        });
+        CompletableFuture<Outcome> loser = offer("a", ballot);
+        relayed.get(30, SECONDS);
+        StoredObject winner = cluster.put("b", "k", bytes(2, SMALL));
+
+        late.complete(null);
+
+        assertThat(loser.get(30, SECONDS)).isIn(Outcome.DECLINED, Outcome.OPEN);
+        cluster.stop("b");
+        for (String node : List.of("a", "c", CLIENT)) {
+            assertThat(cluster.via(node).stat("k")).contains(winner);
+            assertThat(cluster.read(node, winner)).isEqualTo(bytes(2, SMALL));
+        }
+    }
+
+    @Test
     void aVoteThatWasLostWithItsDiskDoesNotCountTowardAnAcknowledgement() throws Exception {
         cluster.keepNobodyOut();
         stopMaintenance();

@@ -30,6 +30,7 @@ public final class Machine {
     private long seemsUpUntilNanos;
     private long clockErrorMs;
     private boolean damaged;
+    private boolean hasBadSector;
     private boolean starting;
 
     Machine(String id, Cluster cluster, World world) {
@@ -93,7 +94,7 @@ public final class Machine {
                         process,
                         new FileDatabases(world.chance()));
             } catch (UncheckedIOException problem) {
-                if (!(problem.getCause() instanceof UnreadableLogException)
+                if (!(hasBadSector && problem.getCause() instanceof UnreadableLogException)
                         && !Throwables.getStackTraceAsString(problem).contains("No space left")) {
                     throw problem;
                 }
@@ -129,6 +130,7 @@ public final class Machine {
 
     void setFirstLogSegmentReadable(boolean readable) {
         damaged = true;
+        hasBadSector = !readable;
         drive.setReadable("replicas/log/0000000000000000000.log", readable);
     }
 

@@ -53,6 +53,30 @@ class MemberOutTest extends ScriptedRun {
         });
     }
 
+    /** With its own demotion in its log, it could neither stand nor vote for a partner that lacks that entry. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aMemberThatReturnsBeforeItsDemotionCommitsCanStillElectALeader(long seed) {
+        run(seed, 3, () -> {
+            Machine leader = leader();
+            Machine partner = otherThan(leader).getFirst();
+            Machine returning = otherThan(leader).getLast();
+            returning.kill();
+            world.sleep(SECOND * 14 / 10);
+            cut(partner, leader);
+            world.sleep(SECOND * 3 / 10);
+            returning.start();
+            world.sleep(SECOND / 2);
+
+            leader.kill();
+            world.sleep(5 * SECOND);
+            write(partner);
+
+            cluster.network().heal();
+            leader.start();
+        });
+    }
+
     private List<Machine> otherThan(Machine excluded) {
         return holders.stream().filter(holder -> holder != excluded).toList();
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.simulation.cluster;
 
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.simulation.disk.Drive;
 import io.tallyhouse.simulation.world.Chance;
@@ -78,7 +79,8 @@ public final class Nemesis {
                 int stopped = shard;
                 for (Machine machine : truthful) {
                     if (cluster.stoppages(shard).stream()
-                            .anyMatch(stoppage -> stoppage.unproven().contains(machine.id()))) {
+                            .anyMatch(stoppage ->
+                                    stoppage.unproven().contains(machine.id()) && blamesALostDisk(stoppage))) {
                         world.count("vouches");
                         world.note("vouch for " + machine.id());
                         machine.ask(node -> node.replicas().vouch(stopped), OPERATOR_DELAY);
@@ -86,6 +88,12 @@ public final class Nemesis {
                 }
             }
         }
+    }
+
+    /** By now every node is up and in touch, so a stoppage for any other reason is a stall, and must fail the run. */
+    private boolean blamesALostDisk(Stoppage stoppage) {
+        return stoppage.cause() == Stoppage.Cause.MAJORITY_LOST
+                && lostData.stream().map(Machine::id).anyMatch(stoppage.nodes()::contains);
     }
 
     private Machine victim() {
