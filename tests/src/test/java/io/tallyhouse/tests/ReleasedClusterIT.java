@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -38,6 +40,7 @@ class ReleasedClusterIT {
     private static final TableIdentifier EVENTS = TableIdentifier.of(Events.NAMESPACE, "events");
     private static final String TENANT_FILE = "tenant.txt";
     private static final int TENANT = 1;
+    private static final int MOST_RESTARTS = 5;
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(3)
@@ -57,17 +60,18 @@ class ReleasedClusterIT {
             Archives.unpack(release.resolve(node + ".zip"), node);
         }
         TestNode first = cluster.nodes().getFirst();
-        // A stop may find a follower a command behind. That passes, and a drift does not.
-        await().atMost(TestCluster.PATIENCE).pollInSameThread().untilAsserted(() -> {
+        cluster.restartAndSettle();
+        cluster.nodes().forEach(TestNode::stop);
+        long copies = copiesOfRows();
+        // A stop may find a follower a command behind. A restart lets it catch up, and only a copy could mend a drift.
+        for (int restarts = 0; restarts < MOST_RESTARTS && differentRows().size() > 1; restarts++) {
             cluster.restartAndSettle();
             cluster.nodes().forEach(TestNode::stop);
-            for (TestNode other : cluster.otherThan(first)) {
-                assertThat(tenantsRows(other))
-                        .as("%s's rows", other)
-                        .isNotEmpty()
-                        .isEqualTo(tenantsRows(first));
-            }
-        });
+        }
+        assertThat(differentRows()).singleElement().isNotEqualTo(Map.of());
+        assertThat(copiesOfRows())
+                .as("copies, once the first start had settled")
+                .isEqualTo(copies);
 
         cluster.restartAndSettle();
         List<String> saved = Files.readAllLines(first.disk().resolve(TENANT_FILE));
@@ -129,6 +133,24 @@ class ReleasedClusterIT {
         for (TestNode node : cluster.nodes()) {
             Archives.pack(node.disk(), RELEASES.resolve(System.getProperty("release"), node + ".zip"));
         }
+    }
+
+    private long copiesOfRows() throws IOException {
+        long copies = 0;
+        for (TestNode node : cluster.nodes()) {
+            copies += node.log().stream()
+                    .filter(line -> line.contains("Group 1 copies its rows"))
+                    .count();
+        }
+        return copies;
+    }
+
+    private Set<Map<String, String>> differentRows() throws RocksDBException {
+        Set<Map<String, String>> different = new HashSet<>();
+        for (TestNode node : cluster.nodes()) {
+            different.add(tenantsRows(node));
+        }
+        return different;
     }
 
     private static Map<String, String> tenantsRows(TestNode node) throws RocksDBException {
