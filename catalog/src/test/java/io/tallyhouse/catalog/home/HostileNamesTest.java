@@ -45,7 +45,7 @@ final class HostileNamesTest {
             }
         }
 
-        home.tenants().delete(hostile.name());
+        home.tenants().delete(hostile.name(), MemoryHome.NO_KEY);
         for (int round = 0; round < 3; round++) {
             memory.collect();
             memory.sweepAfter(Duration.ofDays(1));
@@ -111,7 +111,8 @@ final class HostileNamesTest {
                                 Retention.newBuilder()
                                         .setMaxSnapshots(Awkward.number(random))
                                         .setMaxAgeMs(Awkward.number(random))
-                                        .build()),
+                                        .build(),
+                                key()),
                 () -> home.auditLog().aroundDdl(hostile, new AuditLog.Act("alter", text(), text()), () -> true),
                 () -> home.auditLog().list(hostile, AuditEntry.Log.DDL, Awkward.number(random), limit()));
     }
