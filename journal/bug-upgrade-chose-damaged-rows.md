@@ -15,6 +15,8 @@ I first meant to pass over damaged replicas in the choice, and rejected that on 
 answers and each choose itself. Letting every replica mend from older rows has the same flaw, as it can move one ahead. Now only the furthest moves, and never forwards.
 
 **Cost.** At an upgrade, a group starts only after one replica's rows have been read once, at about 100 MiB a second for each node. This was not measured.
-Rows that go bad in the moment between that check and the first copy still stop their group.
 
-**Test.** `UpgradeTest#damagedRowsAreMendedBeforeTheyAreChosen`.
+**Rows that go bad after the check** stopped their group in the same way, which a later test confirmed. The choice cannot be made again, since a peer may be about to finish its copy. So the group now reports a stoppage, and
+a rebuild goes on from a sound replica's rows and log. My first try reported nothing: each attempt at a copy made the damaged replica close for 2 s, so the others hardly ever heard it. They no longer copy from a replica that says it is damaged.
+
+**Tests.** `UpgradeTest#damagedRowsAreMendedBeforeTheyAreChosen` and `#chosenRowsThatGoBadBeforeTheirFirstCopyStopTheGroupUntilARebuild`.

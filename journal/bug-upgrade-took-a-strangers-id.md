@@ -24,8 +24,10 @@ I considered deriving an upgraded cluster's id from its secret, which needs no a
 misses the upgrade and returns after all of the root group has moved, one that returns after all of a group's members were replaced, and a worker that outlives a restore from before the upgrade.
 The last exits and says that it is of another cluster.
 
-**What is left.** These were found by reading, and not tried. Most of a root group's nodes on one stranger's directories still pass for the cluster. A stranger in the place of a member that
-does not vote is heard by the replicas between the choice of their rows and the arrival of the id.
+**A stranger in the place of a member that does not vote** was still heard between the choice of the rows and the arrival of the id, and its members showed the voters to be removed. A replica that was
+upgraded now keeps to the rule of a shared member until its node restarts. `UpgradeTest#aStrangerInThePlaceOfAMemberThatIsOutCostsTheOthersNothing` shows it.
+
+**What is left.** This was found by reading, and not tried. Most of a root group's nodes on one stranger's directories still pass for the cluster.
 
 **Tests.** `MapKeeperTest`, `UnknownClusterTest` and `UpgradeTest#theDiskOfAnotherClusterCostsTheOthersNothing`.
 The tester's case of the backup expects the worker to go on with its directory, which the runbook now says to empty. It passes with that step.

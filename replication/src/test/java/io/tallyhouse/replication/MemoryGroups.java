@@ -53,13 +53,20 @@ public final class MemoryGroups implements Groups {
     /** Copies a group's rows. Running the result rebuilds the group from that copy, as often as the test likes. */
     public Runnable saveForRebuild(int group) {
         Group target = groups.get(group);
-        MemoryRows saved = copyOf(target.rows);
+        Runnable restore = saveBackup(group);
         long savedAtMs = logTimeMs.get();
         return () -> {
-            target.rows = copyOf(saved);
+            restore.run();
             target.machine.rebuilt(
                     Duration.ofMillis(logTimeMs.get() - savedAtMs), position(++target.index), target.rows);
         };
+    }
+
+    /** Copies a group's rows. Running the result puts them back unnoticed, as a backup after a reboot does. */
+    public Runnable saveBackup(int group) {
+        Group target = groups.get(group);
+        MemoryRows saved = copyOf(target.rows);
+        return () -> target.rows = copyOf(saved);
     }
 
     /** Moves log time, which starts at zero, and wall time together. */

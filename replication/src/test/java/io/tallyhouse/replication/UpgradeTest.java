@@ -1,5 +1,6 @@
 package io.tallyhouse.replication;
 
+import java.time.Duration;
 import static io.tallyhouse.replication.TestCluster.GROUP;
 import static io.tallyhouse.replication.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -37,6 +38,7 @@ class UpgradeTest {
     private static final int DIFFERING_ROW = 999;
 
     private TestCluster cluster;
+    private int currentRules;
 
     @BeforeEach
     void stopWithOutdatedRows(@TempDir Path directory) throws IOException {
@@ -90,6 +92,52 @@ class UpgradeTest {
                 .hasSize(1)
                 .doesNotContain(id);
         cluster.assertFilled(id, COMMANDS);
+    }
+
+    @Test
+    void chosenRowsThatGoBadBeforeTheirFirstCopyStopTheGroupUntilARebuild() throws IOException {
+        setRulesVersion(cluster.node("b"), currentRules);
+        cluster.node("b").damage(".sst");
+        cluster.start("a", "b", "c");
+        awaitStoppageFor("b");
+
+        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP))).isPresent();
+
+        assertAllAgree();
+    }
+
+    /** A and B vote, and have just chosen their rows. The stranger's group has changed its members more often. */
+    @Test
+    void aStrangerInThePlaceOfAMemberThatIsOutCostsTheOthersNothing(@TempDir Path elsewhere) throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.awaitHealthy();
+        cluster.makeLeader("a");
+        TestNode c = cluster.node("c");
+        c.losePower();
+        try (TestCluster other = TestCluster.ofThree(elsewhere, Map.of())) {
+            other.fill("a", 5 * COMMANDS);
+            Futures.await(other.node("c").replicas().changeMembers(GROUP, List.of("c", "a")));
+            other.fill("c", 1);
+            other.node("c").stop();
+            c.restoreDisk(other.node("c").copyOfDisk());
+        }
+        eventually()
+                .until(() -> cluster.node("a")
+                        .replicas()
+                        .status(GROUP)
+                        .join()
+                        .filter(status -> status.learners().contains("c"))
+                        .isPresent());
+        cluster.start("c");
+
+        // They ask around only while they have no leader.
+        List<TestNode> voters = List.of(cluster.node("a"), cluster.node("b"));
+        voters.forEach(voter -> voter.losesRaftMessages = true);
+        eventually().during(Duration.ofSeconds(3)).until(() -> cluster.node("a").groups().ledHere().isEmpty());
+        c.stop();
+        voters.forEach(voter -> voter.losesRaftMessages = false);
+
+        assertThat(cluster.countOn("b")).isEqualTo(COMMANDS);
     }
 
     @Test
@@ -171,7 +219,12 @@ class UpgradeTest {
                 .toStringUtf8();
     }
 
-    private static void makeOutdated(TestNode node) throws IOException {
+    private void makeOutdated(TestNode node) throws IOException {
+        currentRules = setRulesVersion(node, 0);
+    }
+
+    /** Returns the version that the rows had. */
+    private static int setRulesVersion(TestNode node, int version) throws IOException {
         try (Databases databases = new RocksTuning(new Settings(Map.of()), new SimpleMeterRegistry())) {
             Database rows = databases.open(node.directory.resolve("groups/" + GROUP + "/rows"));
             rows.run(writable -> {
@@ -180,9 +233,11 @@ class UpgradeTest {
             });
             Applied applied = Applied.parseFrom(rows.stored(APPLIED_KEY));
             rows.store(
-                    APPLIED_KEY, applied.toBuilder().clearRulesVersion().build().toByteArray());
+                    APPLIED_KEY,
+                    applied.toBuilder().setRulesVersion(version).build().toByteArray());
             rows.flush();
             rows.close();
+            return applied.getRulesVersion();
         }
     }
 }

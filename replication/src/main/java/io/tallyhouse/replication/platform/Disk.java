@@ -2,6 +2,7 @@ package io.tallyhouse.replication.platform;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.EOFException;
@@ -26,6 +27,10 @@ public final class Disk {
     }
 
     private Disk() {}
+
+    public static boolean caused(Throwable problem) {
+        return Throwables.getCausalChain(problem).stream().anyMatch(IOException.class::isInstance);
+    }
 
     public static <T> CompletableFuture<T> submit(Executor executor, Work<T> work) {
         return CompletableFuture.supplyAsync(

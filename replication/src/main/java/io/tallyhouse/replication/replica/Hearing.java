@@ -61,6 +61,10 @@ public final class Hearing {
                 .max(NEWER);
     }
 
+    long highestGeneration() {
+        return best.map(Standing::getGeneration).orElse(0L);
+    }
+
     int highestTerm() {
         return standings.stream().mapToInt(Standing::getTerm).max().orElseThrow();
     }
@@ -147,10 +151,31 @@ public final class Hearing {
                 : new Stoppage(partName(group), Stoppage.Cause.MEMBERS_SILENT, silent, List.of());
     }
 
-    /** The replica that a rebuild would begin on: the best, or the first of those that are empty. */
+    /**
+     * The replica that a rebuild would begin on: the best with sound rows, since nobody could copy damaged ones. Failing
+     * that it is the best, or the first of those that are empty.
+     */
     public Optional<Standing> seed() {
-        return best.or(() -> standings.stream()
-                .min(Comparator.comparing(standing -> standing.getSelf().getNode())));
+        return standings.stream()
+                .filter(standing -> standing.hasEffective() && !standing.getDamaged())
+                .max(NEWER)
+                .or(this::best)
+                .or(() -> standings.stream()
+                        .min(Comparator.comparing(standing -> standing.getSelf().getNode())));
+    }
+
+    /** Why a rebuild from this seed would give up more than it must, or leave a group that can never serve. */
+    public Optional<String> objectionTo(Standing seed) {
+        if (seed.getDamaged() && standings.size() > 1) {
+            return Optional.of("every copy that answers has damaged rows. Start a node that has a sound copy, or give"
+                    + " the shard up by moving its rows out of `replicas/groups` on each node");
+        }
+        return standings.stream()
+                .filter(standing -> standing.getMendable() && NEWER.compare(standing, seed) > 0)
+                .findAny()
+                .map(better ->
+                        "the best copy, on %s, is being mended. Wait for that, or stop that node to go on without it"
+                                .formatted(better.getSelf().getNode()));
     }
 
     /** Whether this voter is sure to hold every committed entry, and no other could be elected over it. */

@@ -18,6 +18,7 @@ final class Mending {
     private final Copier copier;
     private int copies;
     private boolean ended;
+    private boolean hopeful = true;
 
     Mending(Replica replica, GroupContext context, Copier copier) {
         this.replica = replica;
@@ -42,6 +43,11 @@ final class Mending {
                 }));
     }
 
+    /** False if the last round found no peer with sound rows that the log continues. */
+    boolean isHopeful() {
+        return hopeful;
+    }
+
     /** Completes when it no longer touches the disk. */
     CompletableFuture<?> end() {
         ended = true;
@@ -50,13 +56,13 @@ final class Mending {
 
     /** The sources take turns, since one may be damaged and not know it yet. */
     private void heard(List<Standing> answers) {
-        long generation =
-                new Hearing(answers).best().map(Standing::getGeneration).orElse(0L);
+        long generation = new Hearing(answers).highestGeneration();
         List<Standing> sources = answers.stream()
                 .filter(answer -> answer.getGeneration() == generation && canMendFrom(answer))
                 .sorted(Comparator.comparingLong(Standing::getCommitIndex).reversed())
                 .toList();
-        if (!sources.isEmpty()) {
+        hopeful = !sources.isEmpty();
+        if (hopeful) {
             if (copier.start(sources.get(copies % sources.size()).getSelf().getNode(), _ -> replica.installMended())) {
                 copies++;
             }

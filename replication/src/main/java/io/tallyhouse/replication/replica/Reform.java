@@ -50,7 +50,7 @@ record Reform(Entry entry, ReplicaState state) {
                                 .filter(place -> !place.getNode().equals(partner))
                                 .toList())
                 .setRebuild(Rebuild.newBuilder()
-                        .setGeneration(Math.max(own.getGeneration() + 1, nowMs))
+                        .setGeneration(Math.max(heard.highestGeneration() + 1, nowMs))
                         .setWallTimeMs(nowMs)
                         .setGapMs(Math.max(0, nowMs - own.getWallTimeMs())))
                 .build();

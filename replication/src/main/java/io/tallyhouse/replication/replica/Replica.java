@@ -69,6 +69,7 @@ public final class Replica {
     private CompletableFuture<?> filesFree;
     private boolean closed;
     private boolean opening;
+    private boolean wasOutdated;
     /** The rows have been held against their checksums since this node started. */
     private volatile boolean checked;
 
@@ -131,19 +132,26 @@ public final class Replica {
         if (context.log().isFailing()) {
             return failedFuture(diskIsFull());
         }
+        if (probe.getRebuild()) {
+            return rebuild().thenCompose(_ -> answer(fromNode, Probe.getDefaultInstance()));
+        }
         return inSession(current -> {
-            if (probe.getRebuild()) {
-                current.rebuild();
-                return filesFree.thenComposeAsync(_ -> answer(fromNode, Probe.getDefaultInstance()), context.loop());
-            }
             Standing standing = current.answer(fromNode, probe).toBuilder()
-                    .setDamaged(isDamaged())
                     .setUnchecked(!checked)
                     .build();
             CompletableFuture<Standing> synced = new CompletableFuture<>();
             context.log().afterSync(() -> synced.complete(standing));
             return synced;
         });
+    }
+
+    /** The others give up their rows for these, whose last check may be a day old. */
+    private CompletableFuture<?> rebuild() {
+        return Disk.submit(context.platform().disk(), () -> scrubIfDue(Duration.ZERO))
+                .thenCompose(_ -> inSession(current -> {
+                    current.rebuild();
+                    return filesFree;
+                }));
     }
 
     public CompletableFuture<ByteString> serveCopy(String fromNode, CopyRequest request) {
@@ -172,6 +180,11 @@ public final class Replica {
 
     boolean isDamaged() {
         return mending != null;
+    }
+
+    boolean isMendable() {
+        Mending current = mending;
+        return current != null && current.isHopeful();
     }
 
     boolean isKnownSound() {
@@ -369,7 +382,8 @@ public final class Replica {
         opening = false;
         unopenable = false;
         mended = false;
-        Session next = new Session(this, context, stored.orElse(null), new Copier(context, files, pace));
+        wasOutdated |= stored.filter(found -> found.rows().isOutdated()).isPresent();
+        Session next = new Session(this, context, stored.orElse(null), new Copier(context, files, pace), wasOutdated);
         if (closed) {
             return next.end();
         }
@@ -394,7 +408,7 @@ public final class Replica {
             abandonIfUnopenable();
             return;
         }
-        if (isOfTheDisk(cause) && !context.disks().ownIsFull()) {
+        if (Disk.caused(cause) && !context.disks().ownIsFull()) {
             beginMending(cause);
         }
         halted(cause);
@@ -436,15 +450,11 @@ public final class Replica {
         }
     }
 
-    private static boolean isOfTheDisk(Throwable cause) {
-        return Throwables.getCausalChain(cause).stream().anyMatch(IOException.class::isInstance);
-    }
-
     private void halted(Throwable cause) {
         if (DamagedException.caused(cause)) {
             beginMending(cause);
         }
-        if (context.log().isFailing() || isOfTheDisk(cause) || DamagedException.caused(cause)) {
+        if (context.log().isFailing() || Disk.caused(cause) || DamagedException.caused(cause)) {
             scrubbedNanos = OptionalLong.empty();
             LOG.warn(
                     "The replica of group {} will try its disk again: {}",

@@ -41,6 +41,9 @@ final class Session {
     private final GroupContext context;
     private final @Nullable StoredReplica stored;
     private final Copier copier;
+    /** At any time in this run. The node may then have no cluster id yet, by which to refuse a stranger. */
+    private final boolean wasOutdated;
+
     private final Recovery recovery = new Recovery();
     private final Standstill standstill;
     private volatile @Nullable RaftGroup raft;
@@ -58,7 +61,8 @@ final class Session {
      */
     private boolean answeredFounder;
 
-    Session(Replica replica, GroupContext context, @Nullable StoredReplica stored, Copier copier) {
+    Session(Replica replica, GroupContext context, @Nullable StoredReplica stored, Copier copier, boolean wasOutdated) {
+        this.wasOutdated = wasOutdated;
         this.replica = replica;
         this.context = context;
         this.stored = stored;
@@ -156,7 +160,10 @@ final class Session {
         Standing own = standing();
         Hearing heard = Hearing.of(own, lastAnswers);
         List<String> nodes = replica.nodes();
-        if (!own.getStopped() || !heard.best().orElse(own).equals(own) || !heard.hasMajorityOf(nodes)) {
+        if (!own.getStopped()
+                || !heard.seed().filter(Standing::hasEffective).orElse(own).equals(own)
+                || heard.objectionTo(own).isPresent()
+                || !heard.hasMajorityOf(nodes)) {
             throw Failure.CONFLICT.because(Hearing.partName(context.group()) + " has changed; ask for the plan again");
         }
         LOG.warn("An operator rebuilds group {} from this node's copy", context.group());
@@ -187,6 +194,8 @@ final class Session {
         return standing.setHeardCommitted(state.getHeardCommitted())
                 .setKnownOld(state.getKnownOld() && Attendance.isInDoubt(standing.build()))
                 .setStopped(stoppage().isPresent())
+                .setDamaged(replica.isDamaged())
+                .setMendable(replica.isMendable())
                 .setOutdated(rows().map(RowStore::isOutdated).orElse(false))
                 .build();
     }
@@ -251,12 +260,11 @@ final class Session {
     private void heard(List<Standing> all) {
         Standing own = standing();
         List<Standing> answers = all.stream()
-                .filter(answer -> !Upgrade.mayBeOfAnotherCluster(answer, own))
+                .filter(answer -> !Upgrade.mayBeOfAnotherCluster(answer, own, wasOutdated))
                 .toList();
         answers.forEach(replica::learnPeers);
         lastAnswers = answers;
-        long generation =
-                Hearing.of(own, answers).best().map(Standing::getGeneration).orElse(0L);
+        long generation = Hearing.of(own, answers).highestGeneration();
         if (stored != null && own.getGeneration() < generation) {
             LOG.warn("Group {} was rebuilt without this node's rows, which are set aside", context.group());
             replica.abandonRows();

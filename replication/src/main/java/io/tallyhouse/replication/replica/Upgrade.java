@@ -18,10 +18,10 @@ record Upgrade(Hearing heard) {
     private static final Comparator<Standing> FURTHER = Comparator.comparingLong(Standing::getCommitIndex)
             .thenComparing(standing -> standing.getSelf().getNode());
 
-    /** A directory of an earlier release names no cluster. So where either is one, the two must share a member. */
-    static boolean mayBeOfAnotherCluster(Standing answer, Standing own) {
+    /** A directory of an earlier release names no cluster. So where either is or just was one, the two must share a member. */
+    static boolean mayBeOfAnotherCluster(Standing answer, Standing own, boolean ownWasOutdated) {
         Set<Member> known = members(own).collect(Collectors.toSet());
-        return (answer.getOutdated() || own.getOutdated())
+        return (answer.getOutdated() || ownWasOutdated)
                 && answer.hasEffective()
                 && own.hasEffective()
                 && members(answer).noneMatch(known::contains);
@@ -36,16 +36,14 @@ record Upgrade(Hearing heard) {
                 .filter(member -> member.getIncarnation() != 0);
     }
 
-    /** A replica whose rows are the chosen ones, or a copy of them. */
+    /** A replica whose rows are sound, and are the chosen ones or a copy of them. */
     Optional<Standing> source() {
-        return heard.standings().stream()
-                .filter(standing -> standing.hasEffective() && !standing.getOutdated())
-                .max(FURTHER);
+        return upgraded().filter(standing -> !standing.getDamaged()).max(FURTHER);
     }
 
     /** Only once every voter has answered, since two majorities could choose differently. */
     boolean chooses(Member member) {
-        return source().isEmpty()
+        return upgraded().findAny().isEmpty()
                 && silentVoters().isEmpty()
                 && heard.standings().stream()
                         .filter(standing -> standing.hasEffective() && voters().contains(standing.getSelf()))
@@ -55,10 +53,34 @@ record Upgrade(Hearing heard) {
     }
 
     Optional<Stoppage> stoppage(int group) {
-        return heard.best().isEmpty() || source().isPresent() || silentVoters().isEmpty()
+        if (heard.best().isEmpty()) {
+            return Optional.empty();
+        }
+        if (upgraded().findAny().isPresent()) {
+            return stoppageByDamage(group);
+        }
+        return silentVoters().isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Stoppage(
                         Hearing.partName(group), Stoppage.Cause.MEMBERS_SILENT, silentVoters(), List.of()));
+    }
+
+    /** The chosen rows went bad before anyone had copied them. Choosing again is not safe, but a rebuild is. */
+    private Optional<Stoppage> stoppageByDamage(int group) {
+        boolean stuck = heard.leader().isEmpty()
+                && source().isEmpty()
+                && heard.standings().stream().anyMatch(Standing::getOutdated);
+        List<String> nodes = upgraded()
+                .map(standing -> standing.getSelf().getNode())
+                .sorted()
+                .toList();
+        return stuck
+                ? Optional.of(new Stoppage(Hearing.partName(group), Stoppage.Cause.MAJORITY_LOST, nodes, List.of()))
+                : Optional.empty();
+    }
+
+    private Stream<Standing> upgraded() {
+        return heard.standings().stream().filter(standing -> standing.hasEffective() && !standing.getOutdated());
     }
 
     private List<String> silentVoters() {

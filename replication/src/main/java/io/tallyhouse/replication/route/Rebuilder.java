@@ -59,6 +59,9 @@ record Rebuilder(int group, List<String> nodes, Transport transport) {
                     "%s can be rebuilt only while most of its nodes run. Start more of %s, with empty disks if need be."
                             .formatted(Hearing.partName(group), String.join(", ", unheard)));
         }
+        heard.objectionTo(best).ifPresent(reason -> {
+            throw Failure.CONFLICT.because("%s cannot be rebuilt now: %s.".formatted(Hearing.partName(group), reason));
+        });
         return new RebuildPlan(
                 Hearing.partName(group),
                 best.hasEffective() ? List.of(best.getSelf().getNode()) : List.of(),
