@@ -1,4 +1,4 @@
-# Another cluster's store from an earlier release passed for our own (partly open)
+# Another cluster's store from an earlier release passed for our own
 
 **Found by** a review (by a model) of [the fix that gave clusters an id](bug-another-clusters-directory.md). A directory of an earlier release has none.
 
@@ -16,6 +16,25 @@ spare nodes. The answer is dropped in the roll call and not in recovery, or a no
 
 **Test.** `WrongDisksTest#theDiskOfAnotherStoreNeverServesAndCostsTheOthersNothing` failed without the fix.
 
-**Still open.** A disk that joined its store later has no list, nor has any disk of a store that 0.1.0 founded. Nothing on such a disk names its store. The cursors could
-give it away only if they happen to be ahead, and an old copy of a partner looks the same. Nor does the rule stop a stranger that the machine's mark proves current, since that asks nobody.
-Once a directory has run on this release it has its cluster's id. `WrongDisksTest#norDoesOneThatJoinedItsStoreLater` is expected to fail.
+## Disks that have no list
+
+A disk that joined its store later has no list, nor has any disk of a store that 0.1.0 founded. We first thought that nothing could give such a disk away.
+
+| option | verdict |
+|---|---|
+| Let a later disk inherit the list | It would have passed the test, which makes its disks with today's code, and helped no disk of an earlier release. |
+| Read every feed from its start at the upgrade | It takes hours on a large store, and mixes the two stores' objects. |
+| **Hold the cursor to its claim** | A cursor says that the disk has the partner's votes up to there, and one page of the feed tests that. |
+
+**Fix.** Where either of two disks has no list, each reads the oldest page of the other's feed below its cursor, once in each of the other's runs. If it has none of those keys, and one of them
+is a live object, the two are of different stores. The partner is asked about the object after the look-up here, so a delete in between cannot mislead it. A recovering disk does this before it copies anything.
+The finding travels in the roll call, since often only one side can make it. A stranger's own calls had also kept it from being recorded as out, and no longer do.
+
+My first version let the feeds be followed meanwhile. A stranger's cursor then moved past an object that the two had just exchanged, and the check passed; one run of the test showed it. A feed is now followed only after the check.
+
+**Cost.** One page of a feed for each such partner and restart.
+
+**Limits.** A stranger that the machine's mark proves current serves until the check has run, a few tenths of a second, and some of its objects may be copied here meanwhile. A stranger whose cursors claim
+nothing false is not found, but it then lacks nothing either. Rebooted partners may take a newer stranger's cursor for proof that they are old; the store then stops and says so. All this is from reading the code.
+
+**Tests.** `WrongDisksTest#norDoesOneThatJoinedItsStoreLater` and `#oneThatTheMarkProvesCurrentIsKeptOut`. Both fail without the check.

@@ -11,4 +11,7 @@ a commit once space was freed. The first two tries of that check failed because 
 
 **Cost.** None while the disk has room.
 
+**Why the node also keeps [a ballast](bug-no-start-on-full-disk.md).** We looked at dropping one of the two, and neither covers the other. The spare lies on the log's filesystem, which may be a mount of its own, and is made again
+while the node runs. The ballast is allocated anew at each start, so it holds real room in a copied directory, where the spare may be sparse.
+
 **Test.** `FullDiskTest#nodesThatStartWithNoFreeByteServeReads`.

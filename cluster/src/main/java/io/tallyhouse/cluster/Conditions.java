@@ -23,6 +23,11 @@ record Conditions(Liveness liveness, Duration replaceAfter) {
         return isDead(node) || liveness.silence(node).compareTo(MOVE_PATIENCE) > 0;
     }
 
+    /** Whether a move to the node should stop waiting for it to have room, or a working disk. */
+    boolean stallsArrivals(ClusterNode node) {
+        return !node.isActive() || liveness.sinceFit(node.id()).compareTo(MOVE_PATIENCE) > 0;
+    }
+
     boolean canTakeMore(ClusterNode node) {
         return node.isActive() && liveness.of(node.id()).getFit();
     }

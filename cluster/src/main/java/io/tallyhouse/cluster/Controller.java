@@ -47,6 +47,8 @@ final class Controller {
             root.replace(now.withIdentity(ClusterIdentity.draw(false)));
         } else if (now.version() > 0 && !now.established() && everyShardHasALeader(now)) {
             root.replace(now.asEstablished());
+        } else if (!now.storeHasRun() && planner.seesTheStoreServe(now)) {
+            root.replace(now.withStoreHavingRun());
         } else if (now.version() > 0) {
             Topology next = planner.next(now, advanceGroups(now));
             if (!next.equals(now) && root.replace(next)) {

@@ -14,21 +14,31 @@ final class Liveness {
 
     private final Map<String, Heartbeat> latest = new HashMap<>();
     private final Map<String, Duration> silences = new HashMap<>();
+    private final Map<String, Duration> sinceFit = new HashMap<>();
 
     synchronized void hear(String node, Heartbeat heartbeat) {
         latest.put(node, heartbeat);
         silences.put(node, Duration.ZERO);
+        if (heartbeat.getFit()) {
+            sinceFit.put(node, Duration.ZERO);
+        }
     }
 
     /** Silence is counted in rounds and not by the clock, so that a node that was paused blames nobody. */
     synchronized void listened(Duration round, List<String> members) {
         latest.keySet().retainAll(members);
-        silences.keySet().retainAll(members);
-        members.forEach(node -> silences.merge(node, round, Duration::plus));
+        for (Map<String, Duration> times : List.of(silences, sinceFit)) {
+            times.keySet().retainAll(members);
+            members.forEach(node -> times.merge(node, round, Duration::plus));
+        }
     }
 
     synchronized Duration silence(String node) {
         return silences.getOrDefault(node, Duration.ZERO);
+    }
+
+    synchronized Duration sinceFit(String node) {
+        return sinceFit.getOrDefault(node, Duration.ZERO);
     }
 
     synchronized boolean isUp(String node) {

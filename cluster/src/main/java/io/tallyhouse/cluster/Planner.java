@@ -32,6 +32,13 @@ final class Planner {
         return next;
     }
 
+    /** A holder is fit only after the store's founding, for which every other holder has made its disk too. */
+    boolean seesTheStoreServe(Topology now) {
+        return now.placementGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .anyMatch(node -> conditions.liveness().of(node).getFit());
+    }
+
     boolean isDrained(Topology topology, ClusterNode node) {
         return !node.isActive()
                 && topology.isEmptied(node.id())
@@ -117,7 +124,7 @@ final class Planner {
         boolean hopeless = move.target().stream()
                 .anyMatch(node -> conditions.stallsMoves(node)
                         || (move.isArriving(node)
-                                && !now.node(node).orElseThrow().isActive()));
+                                && conditions.stallsArrivals(now.node(node).orElseThrow())));
         return hopeless ? move.settledOn(move.members(), now.nextVersion()) : move;
     }
 }

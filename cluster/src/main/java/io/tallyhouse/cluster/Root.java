@@ -19,9 +19,14 @@ record Root(Groups groups, MapKeeper keeper, Gossip gossip) {
                 .setKnownVersion(keeper.topology().version())
                 .build();
         ByteString news = Futures.await(groups.query(Groups.ROOT, query.toByteString()));
-        if (StoredMaps.parse(StoredMap.parser(), news).getAwaitsNewest()) {
+        StoredMap found = StoredMaps.parse(StoredMap.parser(), news);
+        if (found.getAwaitsNewest()) {
             gossip.fetchNewest();
             propose(RootCommand.newBuilder().setNewest(StoredMaps.toStored(keeper.topology())));
+        } else if (found.getVersion() < query.getKnownVersion()
+                && !found.getClusterId().isEmpty()) {
+            // The root's disks are from a backup. The nodes follow the later map already, and no edit of it would land.
+            propose(RootCommand.newBuilder().setLost(StoredMaps.toStored(keeper.topology())));
         } else {
             keeper.adopt(news);
         }

@@ -26,6 +26,7 @@ final class RootMachine implements StateMachine {
                         ? command.getReplace()
                         : map;
             case NEWEST -> map.getAwaitsNewest() ? resumed(map, command.getNewest(), rows) : map;
+            case LOST -> isLaterMapOfTheCluster(command.getLost(), map) ? resumed(map, command.getLost(), rows) : map;
             // Skipping a newer release's command would let the replicas drift apart.
             case COMMAND_NOT_SET -> throw new IllegalStateException("unknown root command");
         };
@@ -44,6 +45,13 @@ final class RootMachine implements StateMachine {
                 read(rows).toBuilder().setAwaitsNewest(true).build().toByteArray());
     }
 
+    private static boolean isLaterMapOfTheCluster(StoredMap offered, StoredMap own) {
+        return !own.getAwaitsNewest()
+                && offered.getVersion() > own.getVersion()
+                && !own.getClusterId().isEmpty()
+                && offered.getClusterId().equals(own.getClusterId());
+    }
+
     /** Its version also passes any that only a silent node holds. */
     private static StoredMap resumed(StoredMap own, StoredMap offered, Rows rows) {
         StoredMap newest = offered.getVersion() > own.getVersion() ? offered : own;
@@ -58,7 +66,7 @@ final class RootMachine implements StateMachine {
         StoredMap map = read(rows);
         return map.getAwaitsNewest()
                         || map.getVersion()
-                                > StoredMaps.parse(MapQuery.parser(), query).getKnownVersion()
+                                != StoredMaps.parse(MapQuery.parser(), query).getKnownVersion()
                 ? map.toByteString()
                 : ByteString.EMPTY;
     }

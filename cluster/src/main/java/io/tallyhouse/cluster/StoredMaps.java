@@ -34,6 +34,7 @@ final class StoredMaps {
         return new Topology(
                 new ClusterIdentity(map.getClusterId(), map.getFoundedWithId()),
                 map.getEstablished(),
+                map.getStoreHasRun(),
                 map.getVersion(),
                 Lists.transform(map.getNodesList(), StoredMaps::toNode),
                 Lists.transform(map.getGroupsList(), StoredMaps::toAssignment),
@@ -57,6 +58,7 @@ final class StoredMaps {
                 .setClusterId(topology.identity().id())
                 .setFoundedWithId(topology.identity().sinceFounding())
                 .setEstablished(topology.established())
+                .setStoreHasRun(topology.storeHasRun())
                 .setVersion(topology.version())
                 .addAllNodes(Lists.transform(topology.nodes(), StoredMaps::toStored))
                 .addAllGroups(Lists.transform(topology.groups(), StoredMaps::toStored))

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 record Topology(
         ClusterIdentity identity,
         boolean established,
+        boolean storeHasRun,
         long version,
         List<ClusterNode> nodes,
         List<Assignment> groups,
@@ -26,7 +27,7 @@ record Topology(
         List<String> removed) {
     /** What a node knows before it has heard from any other. */
     static final Topology NONE =
-            new Topology(ClusterIdentity.NONE, false, 0, List.of(), List.of(), 0, List.of(), List.of());
+            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), List.of());
 
     Topology {
         nodes = List.copyOf(nodes);
@@ -43,7 +44,8 @@ record Topology(
                         .boxed()
                         .collect(Collectors.toMap(
                                 shard -> shard, shard -> groups.get(shard).everyone())),
-                placementGroups);
+                placementGroups,
+                storeHasRun);
     }
 
     Optional<ClusterNode> node(String id) {
@@ -73,7 +75,8 @@ record Topology(
     }
 
     Topology asNextVersion() {
-        return new Topology(identity, established, nextVersion(), nodes, groups, openShards, placementGroups, removed);
+        return new Topology(
+                identity, established, storeHasRun, nextVersion(), nodes, groups, openShards, placementGroups, removed);
     }
 
     /** Adds the node, or replaces the one with its id. */
@@ -81,29 +84,44 @@ record Topology(
         List<ClusterNode> changed = Stream.concat(othersThan(node.id()).stream(), Stream.of(node))
                 .sorted(Comparator.comparing(ClusterNode::id))
                 .toList();
-        return new Topology(identity, established, version, changed, groups, openShards, placementGroups, removed);
+        return new Topology(
+                identity, established, storeHasRun, version, changed, groups, openShards, placementGroups, removed);
     }
 
     Topology withIdentity(ClusterIdentity drawn) {
-        return new Topology(drawn, established, version, nodes, groups, openShards, placementGroups, removed);
+        return new Topology(
+                drawn, established, storeHasRun, version, nodes, groups, openShards, placementGroups, removed);
     }
 
     Topology asEstablished() {
-        return new Topology(identity, true, version, nodes, groups, openShards, placementGroups, removed);
+        return new Topology(identity, true, storeHasRun, version, nodes, groups, openShards, placementGroups, removed);
+    }
+
+    Topology withStoreHavingRun() {
+        return new Topology(identity, established, true, version, nodes, groups, openShards, placementGroups, removed);
     }
 
     Topology without(String node) {
         List<String> gone = Stream.concat(removed.stream(), Stream.of(node)).toList();
         return new Topology(
-                identity, established, version, othersThan(node), groups, openShards, placementGroups, gone);
+                identity,
+                established,
+                storeHasRun,
+                version,
+                othersThan(node),
+                groups,
+                openShards,
+                placementGroups,
+                gone);
     }
 
     Topology withGroups(List<Assignment> changed, int open) {
-        return new Topology(identity, established, version, nodes, changed, open, placementGroups, removed);
+        return new Topology(
+                identity, established, storeHasRun, version, nodes, changed, open, placementGroups, removed);
     }
 
     Topology withPlacementGroups(List<Assignment> changed) {
-        return new Topology(identity, established, version, nodes, groups, openShards, changed, removed);
+        return new Topology(identity, established, storeHasRun, version, nodes, groups, openShards, changed, removed);
     }
 
     private List<ClusterNode> othersThan(String id) {

@@ -15,11 +15,11 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.cluster.wire.ClusterCall;
 import io.tallyhouse.cluster.wire.StoredMap;
+import io.tallyhouse.model.DiskMark;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Settings;
-import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.ReplicationService;
@@ -39,7 +39,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -66,47 +65,6 @@ class ClusterServiceTest {
         @Override
         public ByteString query(ByteString query, LogPosition position, Rows rows) {
             return query;
-        }
-    }
-
-    /** A node that can take more, and whose store never finishes a move. */
-    private static final class FitParts implements LocalParts {
-        @Override
-        public boolean isFit() {
-            return true;
-        }
-
-        @Override
-        public int work() {
-            return 0;
-        }
-
-        @Override
-        public Map<Integer, Long> completePlacementGroups() {
-            return Map.of();
-        }
-
-        @Override
-        public Map<String, Double> figures() {
-            return Map.of();
-        }
-
-        @Override
-        public void vouch() {}
-
-        @Override
-        public List<Stoppage> storeStoppages() {
-            return List.of();
-        }
-
-        @Override
-        public CompletableFuture<Optional<RebuildPlan>> planStoreRebuild() {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-
-        @Override
-        public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards) {
-            return planStoreRebuild();
         }
     }
 
@@ -184,6 +142,41 @@ class ClusterServiceTest {
     }
 
     @Test
+    void aWorkersMapThatOutlivesARestoredBackupDoesNotFreezeTheMap() throws Exception {
+        shards = 1;
+        configured = List.of(Nodes.numbered(1, 7000).getFirst(), Nodes.node("w", 7000, Set.of(Role.WORKER)));
+        start("n1", "w");
+        awaitEstablished();
+        stopAll();
+        Path own = directory.resolve("n1");
+        Path backup = directory.resolve("backup");
+        try (Stream<Path> files = Files.walk(own)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, backup.resolve(own.relativize(file)));
+            }
+        }
+        start("n1", "w");
+        addWorker("w", "lost");
+        stopAll();
+        MoreFiles.deleteRecursively(own, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(backup, own);
+        Files.delete(DiskMark.fileFor(own.resolve("replicas/log")));
+        start("n1", "w");
+        await().atMost(PATIENCE)
+                .until(() -> clusters.get("n1").map().node("lost").isPresent());
+
+        addWorker("n1", "later");
+
+        assertThat(clusters.get("w").latestMap().node("later")).isPresent();
+    }
+
+    private void addWorker(String via, String id) {
+        await().atMost(PATIENCE)
+                .until(() -> clusters.get(via).status().root().leader().isPresent());
+        clusters.get(via).admin().add(Nodes.node(id, 7000, Set.of(Role.WORKER)), Optional.empty());
+    }
+
+    @Test
     void aPlanThatIsAskedForJustAfterTheStartNamesEveryStoppedGroup() throws Exception {
         shards = 2;
         start("n1", "n2", "n3");
@@ -226,6 +219,24 @@ class ClusterServiceTest {
                 .ignoreExceptions()
                 .until(() -> survivor.latestMap().version() > 1_000_000);
         assertThat(survivor.map().nodes()).hasSize(4);
+    }
+
+    @Test
+    void aNodeOnAnEmptyDiskLearnsThatTheStoreHasRunOnceAHolderHasBeenFit() throws Exception {
+        shards = 1;
+        start("n1", "n2", "n3");
+        awaitEstablished();
+        assertThat(clusters.get("n1").latestMap().storeHasRun()).isFalse();
+
+        clusters.get("n2").attach(new FitParts());
+        await().atMost(PATIENCE)
+                .until(() -> clusters.values().stream()
+                        .allMatch(cluster -> cluster.map().storeHasRun()));
+        stop("n3");
+        MoreFiles.deleteRecursively(directory.resolve("n3"), RecursiveDeleteOption.ALLOW_INSECURE);
+        start("n3");
+
+        assertThat(clusters.get("n3").map().storeHasRun()).isTrue();
     }
 
     @Test

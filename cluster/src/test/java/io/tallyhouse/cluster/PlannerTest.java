@@ -33,6 +33,7 @@ class PlannerTest {
     private final Liveness liveness = new Liveness();
     private final Planner planner = new Planner(new Conditions(liveness, REPLACE_AFTER));
     private final Set<String> down = new HashSet<>();
+    private final Set<String> full = new HashSet<>();
     private final Map<Integer, Double> rates = new HashMap<>();
     private final Map<String, Integer> queries = new HashMap<>();
     private Topology topology = Topology.NONE;
@@ -87,6 +88,20 @@ class PlannerTest {
         assertThat(topology.removed()).containsExactly("n1");
         assertThat(topology.assignments())
                 .allSatisfy(group -> assertThat(group.members()).hasSize(size));
+    }
+
+    @Test
+    void objectsOnTheirWayToANodeThatStaysFullGoToAnother() {
+        found(Nodes.numbered(5, 1));
+        setState("n1", ClusterNode.State.DRAINING);
+        rounds(1);
+        full.add("n4");
+        rounds(30);
+        assertThat(topology.placementGroups()).anyMatch(group -> group.isArriving("n4"));
+
+        rounds(100);
+
+        assertThat(topology.placementGroups()).noneMatch(group -> group.isMoving() || group.has("n1"));
     }
 
     @Test
@@ -224,10 +239,8 @@ class PlannerTest {
     private void rounds(int count) {
         for (int round = 0; round < count; round++) {
             liveness.listened(ROUND, Lists.transform(topology.nodes(), ClusterNode::id));
-            Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
-                    .setFit(true)
-                    .setMapVersion(topology.version())
-                    .putAllCommandsPerSecond(rates);
+            Heartbeat.Builder heartbeat =
+                    Heartbeat.newBuilder().setMapVersion(topology.version()).putAllCommandsPerSecond(rates);
             finishable(topology.placementGroups())
                     .forEach(group -> heartbeat.putCompletePlacementGroups(
                             group, topology.placementGroups().get(group).epoch()));
@@ -236,7 +249,10 @@ class PlannerTest {
                     .filter(node -> !down.contains(node))
                     .forEach(node -> liveness.hear(
                             node,
-                            heartbeat.setWork(queries.getOrDefault(node, 0)).build()));
+                            heartbeat
+                                    .setFit(!full.contains(node))
+                                    .setWork(queries.getOrDefault(node, 0))
+                                    .build()));
             Topology next = planner.next(topology, finishable(topology.groups()));
             if (!next.equals(topology)) {
                 moves += (int) next.assignments()
@@ -252,7 +268,8 @@ class PlannerTest {
     private Set<Integer> finishable(List<Assignment> groups) {
         return IntStream.range(0, groups.size())
                 .filter(group -> groups.get(group).isMoving()
-                        && Collections.disjoint(groups.get(group).target(), down))
+                        && Collections.disjoint(groups.get(group).target(), down)
+                        && full.stream().noneMatch(groups.get(group)::isArriving))
                 .boxed()
                 .collect(Collectors.toSet());
     }

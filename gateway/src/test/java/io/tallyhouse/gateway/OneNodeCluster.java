@@ -26,7 +26,7 @@ final class OneNodeCluster implements Cluster {
 
     @Override
     public ClusterMap map() {
-        return new ClusterMap(1, List.of(NODE), Map.of(), List.of());
+        return new ClusterMap(1, List.of(NODE), Map.of(), List.of(), true);
     }
 
     @Override

@@ -30,7 +30,8 @@ class ChoreOffersTest {
                             IntStream.range(0, 50).mapToObj(number -> node("worker" + number, Role.WORKER)))
                     .toList(),
             Map.of(),
-            List.of());
+            List.of(),
+            true);
 
     private final Set<String> down = new HashSet<>();
 

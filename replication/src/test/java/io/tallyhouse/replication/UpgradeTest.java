@@ -1,6 +1,5 @@
 package io.tallyhouse.replication;
 
-import java.time.Duration;
 import static io.tallyhouse.replication.TestCluster.GROUP;
 import static io.tallyhouse.replication.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -19,6 +18,7 @@ import io.tallyhouse.replication.wire.Applied;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -133,7 +133,9 @@ class UpgradeTest {
         // They ask around only while they have no leader.
         List<TestNode> voters = List.of(cluster.node("a"), cluster.node("b"));
         voters.forEach(voter -> voter.losesRaftMessages = true);
-        eventually().during(Duration.ofSeconds(3)).until(() -> cluster.node("a").groups().ledHere().isEmpty());
+        eventually()
+                .during(Duration.ofSeconds(3))
+                .until(() -> cluster.node("a").groups().ledHere().isEmpty());
         c.stop();
         voters.forEach(voter -> voter.losesRaftMessages = false);
 

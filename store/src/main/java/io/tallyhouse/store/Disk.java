@@ -43,11 +43,11 @@ record Disk(
     private static final Set<String> EARLIER_FORMATS = Set.of("tallyhouse-store 1", "tallyhouse-store 2");
 
     /** A directory that cannot be proved current is recorded as recovering before anything else is written. */
-    static Disk open(Path directory, Coordinator coordinator, Settings settings, Syncer syncer) {
+    static Disk open(Path directory, boolean storeHasRun, Coordinator coordinator, Settings settings, Syncer syncer) {
         Closer resources = Closer.create();
         try {
             try {
-                return open(directory, coordinator, settings, syncer, resources);
+                return open(directory, storeHasRun, coordinator, settings, syncer, resources);
             } catch (IOException | RuntimeException problem) {
                 resources.close();
                 throw problem;
@@ -58,7 +58,12 @@ record Disk(
     }
 
     private static Disk open(
-            Path directory, Coordinator coordinator, Settings settings, Syncer syncer, Closer resources)
+            Path directory,
+            boolean storeHasRun,
+            Coordinator coordinator,
+            Settings settings,
+            Syncer syncer,
+            Closer resources)
             throws IOException {
         checkFormat(Directories.create(directory));
         Path indexDirectory = directory.resolve("index");
@@ -114,8 +119,8 @@ record Disk(
         Path created = directory.resolveSibling(directory.getFileName() + ".created");
         boolean wasCreated = Files.exists(created);
         if (lost || !proved || found.getRecovering()) {
-            writer.commit(
-                    batch -> beginRecovery(batch.state().setOwnerFingerprint(fingerprint), lost, wasCreated, clock));
+            writer.commit(batch -> beginRecovery(
+                    batch.state().setOwnerFingerprint(fingerprint), lost, !storeHasRun && !wasCreated, clock));
         }
         if (!wasCreated) {
             DurableFiles.replace(created, new byte[0]);
@@ -130,13 +135,12 @@ record Disk(
         return new Disk(index, log, packs, files, space, health, writer, resources);
     }
 
-    private static void beginRecovery(DiskState.Builder state, boolean lost, boolean wasCreated, InstantSource clock) {
+    private static void beginRecovery(DiskState.Builder state, boolean lost, boolean mayFound, InstantSource clock) {
         boolean isNew = state.getStamp() == 0;
         state.setRecovering(true);
         if (lost) {
             state.setLost(true)
-                    .setBlankId(
-                            isNew && !wasCreated ? ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE) : 0);
+                    .setBlankId(isNew && mayFound ? ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE) : 0);
         }
         if (isNew) {
             state.setLogErasedAtMs(clock.millis()).setScrubEndedAtMs(clock.millis());

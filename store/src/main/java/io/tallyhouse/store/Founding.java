@@ -31,10 +31,13 @@ record Founding(String self, DiskState state, Placement placement, Map<String, R
 
     /** Two lists of one founding may differ, but they share a disk. A disk that joined later has no list. */
     static boolean areOfTwoStores(DiskState own, Report theirs) {
-        return own.getFoundersCount() > 0
-                && theirs.getFoundersCount() > 0
+        return bothListFounders(own, theirs)
                 && Collections.disjoint(
                         own.getFoundersMap().values(), theirs.getFoundersMap().values());
+    }
+
+    static boolean bothListFounders(DiskState own, Report theirs) {
+        return own.getFoundersCount() > 0 && theirs.getFoundersCount() > 0;
     }
 
     /** Whether nothing so far shows that the store has been founded. */

@@ -22,6 +22,7 @@ final class Holder {
     private final Closer resources = Closer.create();
     private final Jobs jobs = new Jobs();
     private final Recovery recovery;
+    private final Kinship kinship;
     private final Pacts pacts;
     private final Reporter reporter;
     private final Disk disk;
@@ -49,7 +50,8 @@ final class Holder {
         Acknowledgements acknowledgements = new Acknowledgements(coordinator::partners);
         Holdings holdings = new Holdings(disk, coordinator);
         RollCall rollCall = new RollCall(disk, coordinator, settings.get(StoreSettings.ABSENCE));
-        recovery = new Recovery(disk, coordinator, acceptor, holdings, rollCall);
+        kinship = new Kinship(disk.index(), coordinator.peers(), holdings, rollCall);
+        recovery = new Recovery(disk, coordinator, acceptor, holdings, rollCall, kinship);
         RateLimiter movedRows = RateLimiter.create(settings.get(StoreSettings.MOVE_RATE));
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
         arrivals = new Arrivals(disk, coordinator, holdings, repairer);
@@ -77,7 +79,7 @@ final class Holder {
         Partners partners = new Partners(coordinator, jobs, metrics, partner -> {
             FeedReader feed = new FeedReader(disk, coordinator.peers(), holdings, partner);
             metrics.watchPartner(partner, disk.index(), acknowledgements);
-            onceCaughtUp(Partners.jobFor(partner), new Follower(feed, repairer, acknowledgements)::follow);
+            follow(partner, new Follower(feed, repairer, acknowledgements));
         });
         partners.follow();
         jobs.repeat("partners", pause, partners::follow);
@@ -127,10 +129,19 @@ final class Holder {
         }
     }
 
+    private void follow(String partner, Follower follower) {
+        onceCaughtUp(Partners.jobFor(partner), () -> {
+            if (kinship.hasAdmitted(partner)) {
+                follower.follow();
+            }
+        });
+    }
+
     private void keepStanding(RollCall rollCall) {
         jobs.repeat("roll-call", RollCall.PAUSE, rollCall::callAll);
         jobs.repeat("stoppages", RollCall.PAUSE, reporter::refresh);
         jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
+        onceCaughtUp("kinship", RollCall.PAUSE, kinship::checkCurrentPartners);
         onceCaughtUp("pacts", RECOVERY_PAUSE, pacts::advance);
         onceCaughtUp("settle", RECOVERY_PAUSE, pacts::settle);
     }

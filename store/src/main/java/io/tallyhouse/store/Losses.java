@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Tells from memory whether an acknowledged write may have been lost. That takes a group without a majority, and then
- * an operator's word. It asks the holders only while it is being asked itself.
+ * an operator's word, or a backup that is brought back. It asks the holders only while it is being asked itself.
  */
 final class Losses {
     private static final long ASK_EVERY_NANOS = 500_000_000;
@@ -17,6 +17,7 @@ final class Losses {
     private static final long MEMORY_NANOS = 2_000_000_000;
 
     private final Coordinator coordinator;
+    private final long startedNanos = System.nanoTime();
     private final AtomicLong askedNanos = new AtomicLong(System.nanoTime() - ASK_EVERY_NANOS);
     private final AtomicLong unsureThrough = new AtomicLong();
     private volatile long wholeAtNanos = System.nanoTime() - MEMORY_NANOS;
@@ -32,7 +33,13 @@ final class Losses {
             ask(nowNanos);
         }
         return nowNanos - wholeAtNanos < MEMORY_NANOS
-                && TimeUnit.MILLISECONDS.toNanos(writtenAtMs) > unsureThrough.get();
+                && TimeUnit.MILLISECONDS.toNanos(writtenAtMs) > unsureThrough.get()
+                && isSinceTheStart(writtenAtMs, nowNanos);
+    }
+
+    /** A backup can pass for a power cut, but every node restarts for it. The clock may have been wrong at the start. */
+    private boolean isSinceTheStart(long writtenAtMs, long nowNanos) {
+        return coordinator.clock().millis() - writtenAtMs <= TimeUnit.NANOSECONDS.toMillis(nowNanos - startedNanos);
     }
 
     private void ask(long nowNanos) {

@@ -42,6 +42,7 @@ final class Recovery {
     private final Acceptor acceptor;
     private final Holdings holdings;
     private final RollCall rollCall;
+    private final Kinship kinship;
     private final Set<String> examinedBy = ConcurrentHashMap.newKeySet();
     private volatile boolean freeOfDeletedRows;
     private volatile @Nullable Wait wait = new Wait(System.nanoTime(), List.of(), List.of());
@@ -49,7 +50,14 @@ final class Recovery {
 
     private Fenced fenced = new Fenced(0, Set.of());
 
-    Recovery(Disk disk, Coordinator coordinator, Acceptor acceptor, Holdings holdings, RollCall rollCall) {
+    Recovery(
+            Disk disk,
+            Coordinator coordinator,
+            Acceptor acceptor,
+            Holdings holdings,
+            RollCall rollCall,
+            Kinship kinship) {
+        this.kinship = kinship;
         this.holdings = holdings;
         this.disk = disk;
         this.coordinator = coordinator;
@@ -153,6 +161,9 @@ final class Recovery {
     private void recoverFrom(Placement placement, Witnesses witnesses, @Nullable Rebuild rebuild) {
         Map<String, Report> copied = witnesses.copied();
         Map<String, Report> intact = Maps.filterValues(copied, report -> report.getStanding() != Standing.LOST);
+        if (!kinship.admitsAll(copied, Standing.CURRENT)) {
+            return;
+        }
         Fenced needed =
                 new Fenced(placement.version(), Set.copyOf(witnesses.fenced().keySet()));
         if (!fenced.equals(needed)) {
@@ -164,6 +175,10 @@ final class Recovery {
             new DeletedRows(disk, peers, placement, fences, intact.keySet()).dropAll();
             freeOfDeletedRows = true;
             fenced = needed;
+        }
+        // These serve their feeds only once they have come as far.
+        if (!kinship.admitsAll(copied, Standing.DOUBTED)) {
+            return;
         }
         for (String partner : copied.keySet()) {
             // To the very end: a key that is voted on meanwhile moves there.

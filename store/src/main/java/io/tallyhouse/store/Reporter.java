@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,7 +22,6 @@ import java.util.stream.Stream;
 final class Reporter {
     static final String PART = "store";
 
-    private final long run = ThreadLocalRandom.current().nextLong();
     private final Index index;
     private final DiskHealth health;
     private final Coordinator coordinator;
@@ -50,7 +48,8 @@ final class Reporter {
         Set<String> absent = pacts.absent();
         DiskState state = index.state();
         Report.Builder report = Report.newBuilder()
-                .setRun(run)
+                .setRun(rollCall.run())
+                .setDisownedRun(rollCall.disownedRunOf(caller))
                 .setStanding(RollCall.standingOf(state))
                 .setBadDisk(health.isBad())
                 .setBlankId(state.getBlankId())

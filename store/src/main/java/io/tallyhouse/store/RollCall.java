@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class RollCall {
         long currentNanos = askedNanos;
         boolean absent;
         boolean stranger;
+        long disownedRun;
         long heardWakingNanos;
         long currentWakingNanos;
 
@@ -60,6 +62,7 @@ final class RollCall {
         }
     }
 
+    private final long run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private final Disk disk;
     private final Coordinator coordinator;
     private final long absenceNanos;
@@ -104,9 +107,29 @@ final class RollCall {
     /** The caller's own word shows it to be back sooner than its next answer would. */
     synchronized void calledBy(String node, Standing standing) {
         Partner partner = partners.get(node);
-        if (partner != null && standing == Standing.CURRENT) {
+        if (partner != null && !partner.stranger && standing == Standing.CURRENT) {
             partner.heardCurrent(waking.at(System.nanoTime()));
         }
+    }
+
+    /** Differs after each restart. */
+    long run() {
+        return run;
+    }
+
+    /** The node's disk is of another store than this one's, so it counts as silent for the rest of that run. */
+    synchronized void disown(String node, long itsRun) {
+        Partner partner = partners.get(node);
+        if (partner != null) {
+            partner.disownedRun = itsRun;
+            estrange(node, partner);
+        }
+    }
+
+    /** Zero if there is none. */
+    synchronized long disownedRunOf(String node) {
+        Partner partner = partners.get(node);
+        return partner == null ? 0 : partner.disownedRun;
     }
 
     /** Of the nodes that have answered lately. */
@@ -186,11 +209,10 @@ final class RollCall {
         if (partner == null || (partner.answer != null && partner.answer.askedNanos() - answer.askedNanos() > 0)) {
             return;
         }
-        if (Founding.areOfTwoStores(answer.own(), answer.report())) {
-            if (!partner.stranger) {
-                LOG.error("The disks of this node and of {} are of two different stores, so it counts as silent", node);
-            }
-            partner.stranger = true;
+        if (Founding.areOfTwoStores(answer.own(), answer.report())
+                || answer.report().getRun() == partner.disownedRun
+                || answer.report().getDisownedRun() == run) {
+            estrange(node, partner);
             return;
         }
         partner.stranger = false;
@@ -202,6 +224,14 @@ final class RollCall {
         } else if (answer.askedNanos() - partner.currentNanos > 0) {
             partner.absent |= standing == Standing.LOST;
         }
+    }
+
+    private static void estrange(String node, Partner partner) {
+        if (!partner.stranger) {
+            LOG.error("The disks of this node and of {} are of two different stores, so it counts as silent", node);
+        }
+        partner.stranger = true;
+        partner.answer = null;
     }
 
     private synchronized void ended(String node) {

@@ -42,8 +42,11 @@ public final class StoreService implements AutoCloseable {
                 .node(transport.self())
                 .filter(node -> node.roles().contains(Role.STORE))
                 .isPresent()) {
-            holder =
-                    new Holder(Disk.open(directory, coordinator, settings, Syncer.REAL), coordinator, settings, meters);
+            holder = new Holder(
+                    Disk.open(directory, cluster.map().storeHasRun(), coordinator, settings, Syncer.REAL),
+                    coordinator,
+                    settings,
+                    meters);
         }
         return new StoreService(coordinator, holder);
     }

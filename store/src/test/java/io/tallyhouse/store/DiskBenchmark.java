@@ -67,7 +67,7 @@ final class DiskBenchmark {
     private long followed;
 
     private DiskBenchmark(Path directory) {
-        disk = Disk.open(directory, coordinator, Settings.DEFAULTS, Syncer.REAL);
+        disk = Disk.open(directory, false, coordinator, Settings.DEFAULTS, Syncer.REAL);
         copies = new Copies(disk, new SimpleMeterRegistry());
     }
 

@@ -206,7 +206,7 @@ class PowerLossTest {
                 Placement.following(new TestMap(List.of("a", "b"), List.of(List.of("a", "b")))),
                 SETTINGS,
                 InstantSource.system());
-        disk = Disk.open(directory(), withPartner, SETTINGS, cutting);
+        disk = Disk.open(directory(), false, withPartner, SETTINGS, cutting);
 
         assertThat(contents()).isEqualTo(old);
         assertThat(disk.index().state().getLost()).isTrue();
@@ -408,7 +408,7 @@ class PowerLossTest {
 
     private void open(Syncer syncer) {
         boolean isNew = disk == null;
-        disk = Disk.open(directory(), coordinator, SETTINGS, syncer);
+        disk = Disk.open(directory(), false, coordinator, SETTINGS, syncer);
         if (isNew) {
             disk.writer().commit(batch -> batch.state().setRecovering(false).setLost(false));
         }

@@ -110,7 +110,8 @@ final class TestCluster implements AutoCloseable {
                 version,
                 map.nodes(),
                 Map.of(),
-                Lists.transform(map.placementGroups(), group -> change.apply(group, version)));
+                Lists.transform(map.placementGroups(), group -> change.apply(group, version)),
+                map.storeHasRun());
     }
 
     void tell(String node) {
@@ -152,6 +153,8 @@ final class TestCluster implements AutoCloseable {
         holders.forEach(this::start);
         start(CLIENT);
         holders.forEach(this::awaitCaughtUp);
+        // As the root group does.
+        map = new ClusterMap(map.version() + 1, map.nodes(), Map.of(), map.placementGroups(), true);
         return this;
     }
 

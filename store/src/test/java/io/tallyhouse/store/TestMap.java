@@ -24,7 +24,8 @@ final class TestMap implements Cluster {
                 1,
                 Lists.transform(stores, id -> new ClusterNode(id, Set.of(Role.STORE), id, nowhere, nowhere)),
                 Map.of(),
-                Lists.transform(groups, members -> Assignment.founded(members, 1)));
+                Lists.transform(groups, members -> Assignment.founded(members, 1)),
+                false);
     }
 
     TestMap(ClusterMap map) {

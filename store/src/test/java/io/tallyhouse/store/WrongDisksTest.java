@@ -3,11 +3,15 @@ package io.tallyhouse.store;
 import static io.tallyhouse.store.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.DiskMark;
+import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,8 +28,35 @@ class WrongDisksTest extends ThreeNodeTest {
         }
         cluster.holders.forEach(cluster::start);
 
-        boolean serving = servesInTheEnd("a");
-        KnownBug.stillFails(SERVING, () -> assertThat(serving).as(SERVING).isFalse());
+        assertThat(servesInTheEnd("a")).as(SERVING).isFalse();
+        cluster.awaitStoppage("a", Stoppage.Cause.MAJORITY_LOST, cluster.holders, List.of());
+        eventually(() -> assertThat(cluster.service("a").rebuild().join()).isPresent());
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        assertThat(cluster.via("a").list("", "", 100)).isEmpty();
+    }
+
+    @Test
+    void anUploadThatABackupLacksIsNotTakenOnTrust() throws IOException {
+        Map<String, Path> backups = new HashMap<>();
+        for (String node : cluster.holders) {
+            cluster.stop(node);
+            backups.put(node, cluster.backUp(node));
+        }
+        cluster.holders.forEach(cluster::start);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        StoredObject lost = putMany("a", "lost/", 1).getFirst();
+        for (String node : cluster.holders) {
+            cluster.powerOff(node);
+            cluster.restore(node, backups.get(node));
+        }
+        cluster.holders.forEach(cluster::start);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+
+        StoredObject later = putMany("a", "later/", 1).getFirst();
+        eventually(() -> assertThat(cluster.via("a").hasLostNothingFrom(later.writtenAtMs()))
+                .isTrue());
+        assertThat(cluster.via("a").stat(lost.key())).isEmpty();
+        assertThat(cluster.via("a").hasLostNothingFrom(lost.writtenAtMs())).isFalse();
     }
 
     @Test
@@ -64,8 +95,31 @@ class WrongDisksTest extends ThreeNodeTest {
         }
         cluster.start("a");
 
-        boolean serving = servesInTheEnd("a");
-        KnownBug.stillFails(SERVING, () -> assertThat(serving).as(SERVING).isFalse());
+        assertThat(servesInTheEnd("a")).as(SERVING).isFalse();
+    }
+
+    /** The node was pointed at a directory that last ran on this machine, so it asks nobody before it serves. */
+    @Test
+    void oneThatTheMarkProvesCurrentIsKeptOut(@TempDir Path elsewhere) throws IOException {
+        List<StoredObject> ours = putMany("a", "ours/", 5);
+        cluster.awaitRepaired();
+        cluster.powerOff("a");
+        try (TestCluster other = new TestCluster(elsewhere, 3).startAll()) {
+            other.powerOff("a");
+            other.wipe("a");
+            other.start("a");
+            other.awaitCaughtUp("a");
+            other.put("a", "theirs", contentOf("theirs"));
+            other.awaitRepaired();
+            other.stop("a");
+            cluster.restore("a", other.backUp("a"));
+            Files.copy(DiskMark.fileFor(other.directory("a")), DiskMark.fileFor(cluster.directory("a")));
+        }
+        cluster.start("a");
+
+        cluster.awaitStoppage("a", Stoppage.Cause.MEMBERS_SILENT, List.of("b", "c"), List.of());
+        cluster.awaitPact("b", "c");
+        assertThat(cluster.via("b").list("ours/", "", 100)).isEqualTo(ours);
     }
 
     /** Its cursors are past the ends of our feeds. */
