@@ -127,6 +127,9 @@ final class Balancer {
     }
 
     private void move(int group, @Nullable String leaver, String next) {
+        if (leaver != null && kind.role() == Role.STORE && conditions.mustKeep(node(leaver), groups.get(group))) {
+            return;
+        }
         if (arrivals.count(next) >= kind.arrivalsPerNode()) {
             throttled = true;
             return;

@@ -203,6 +203,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 .setFit(local.isFit())
                 .setWork(local.work())
                 .putAllCompletePlacementGroups(local.completePlacementGroups())
+                .addAllAwaitedHolders(local.awaitedHolders())
                 .putAllFigures(local.figures()));
         for (String node : members) {
             var _ = root.gossip().beat(node, heartbeat.build());

@@ -42,6 +42,15 @@ record Conditions(Liveness liveness, Duration replaceAfter) {
         return liveness.commandsPerSecond(group) / COMMANDS_PER_SHARE;
     }
 
+    /** A node deletes the copies of a group that has left it, so only an operator moves one that may have the last. */
+    boolean mustKeep(ClusterNode node, Assignment placementGroup) {
+        return node.isActive()
+                && placementGroup.members().contains(node.id())
+                && placementGroup.members().stream()
+                        .anyMatch(member ->
+                                liveness.of(member).getAwaitedHoldersList().contains(node.id()));
+    }
+
     boolean hasAllOf(String node, int placementGroup, long epoch) {
         return liveness.of(node).getCompletePlacementGroupsOrDefault(placementGroup, 0) == epoch;
     }

@@ -18,6 +18,9 @@ public interface LocalParts {
     /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
     Map<Integer, Long> completePlacementGroups();
 
+    /** The nodes that may have the last copies of objects, since a rebuild or a vouch went on without them. */
+    List<String> awaitedHolders();
+
     /** Sizes and backlogs, for operators. */
     Map<String, Double> figures();
 

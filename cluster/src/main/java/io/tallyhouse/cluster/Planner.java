@@ -118,6 +118,11 @@ final class Planner {
         if (!move.isMoving()) {
             return move;
         }
+        if (move.members().stream()
+                .filter(node -> !move.target().contains(node))
+                .anyMatch(leaver -> conditions.mustKeep(now.node(leaver).orElseThrow(), move))) {
+            return move.settledOn(move.members(), now.nextVersion());
+        }
         if (move.target().stream().allMatch(node -> conditions.hasAllOf(node, group, move.epoch()))) {
             return move.settledOn(move.target(), now.nextVersion());
         }

@@ -25,6 +25,11 @@ final class FitParts implements LocalParts {
     }
 
     @Override
+    public List<String> awaitedHolders() {
+        return List.of();
+    }
+
+    @Override
     public Map<String, Double> figures() {
         return Map.of();
     }

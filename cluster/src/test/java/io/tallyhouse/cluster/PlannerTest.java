@@ -34,6 +34,7 @@ class PlannerTest {
     private final Planner planner = new Planner(new Conditions(liveness, REPLACE_AFTER));
     private final Set<String> down = new HashSet<>();
     private final Set<String> full = new HashSet<>();
+    private final Set<String> awaited = new HashSet<>();
     private final Map<Integer, Double> rates = new HashMap<>();
     private final Map<String, Integer> queries = new HashMap<>();
     private Topology topology = Topology.NONE;
@@ -102,6 +103,26 @@ class PlannerTest {
         rounds(100);
 
         assertThat(topology.placementGroups()).noneMatch(group -> group.isMoving() || group.has("n1"));
+    }
+
+    @Test
+    void aDeadNodeThatMayHaveLastCopiesKeepsItsObjectsUntilAnOperatorRemovesIt() {
+        found(Nodes.numbered(4, 1));
+        rounds(1);
+        down.add("n2");
+        List<List<String>> holders = Lists.transform(topology.placementGroups(), Assignment::everyone);
+        while (topology.placementGroups().stream().noneMatch(Assignment::isMoving)) {
+            rounds(1);
+        }
+
+        awaited.add("n2");
+        settle();
+        assertThat(Lists.transform(topology.placementGroups(), Assignment::everyone))
+                .isEqualTo(holders);
+
+        setState("n2", ClusterNode.State.LEAVING);
+        settle();
+        assertThat(topology.removed()).containsExactly("n2");
     }
 
     @Test
@@ -239,8 +260,10 @@ class PlannerTest {
     private void rounds(int count) {
         for (int round = 0; round < count; round++) {
             liveness.listened(ROUND, Lists.transform(topology.nodes(), ClusterNode::id));
-            Heartbeat.Builder heartbeat =
-                    Heartbeat.newBuilder().setMapVersion(topology.version()).putAllCommandsPerSecond(rates);
+            Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                    .setMapVersion(topology.version())
+                    .addAllAwaitedHolders(awaited)
+                    .putAllCommandsPerSecond(rates);
             finishable(topology.placementGroups())
                     .forEach(group -> heartbeat.putCompletePlacementGroups(
                             group, topology.placementGroups().get(group).epoch()));

@@ -59,6 +59,7 @@ import io.tallyhouse.worker.ingest.FileIngest;
 import io.tallyhouse.worker.ingest.Ingest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
@@ -105,6 +106,7 @@ final class Node implements AutoCloseable {
     private NettyTransport start(boolean vouched) throws IOException, InterruptedException {
         String id = config.self().id();
         DataDirectory directory = own(DataDirectory.open(config.directory(), id));
+        boolean hasRun = Files.exists(directory.mapFile());
         Ballast.adjust(config.directory(), config.directory().toFile().getUsableSpace());
         // They are opened last, perhaps after a long wait for the other nodes.
         PortRange.checkFree(config.httpListenAddress());
@@ -142,7 +144,7 @@ final class Node implements AutoCloseable {
         StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
         Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
                 .register(metrics);
-        serve(cluster, replication.groups(), store, transport, secrets);
+        serve(cluster, replication.groups(), store, transport, secrets, hasRun && !replication.diskWasProvenCurrent());
         if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
             started.register(this::giveNotice);
         }
@@ -178,7 +180,12 @@ final class Node implements AutoCloseable {
 
     /** Every node answers every route, whatever it holds, so clients need not know the roles. */
     private void serve(
-            ClusterService cluster, Groups direct, StoreService store, Transport transport, NodeSecurity secrets)
+            ClusterService cluster,
+            Groups direct,
+            StoreService store,
+            Transport transport,
+            NodeSecurity secrets,
+            boolean mayBeABackup)
             throws IOException {
         Admission admission = new Admission(settings, System::nanoTime, metrics);
         Pulse pulse = own(new Pulse(admission));
@@ -193,6 +200,7 @@ final class Node implements AutoCloseable {
                 catalog.shards(),
                 tenant -> admission.allowed(tenant, Limit.TABLES),
                 settings));
+        suspectABackupIf(mayBeABackup, home, cluster);
         pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
         Housekeeper housekeeper = own(new Housekeeper(shards, groups, admission::isFull, settings, metrics));
         pulse.trade(
@@ -252,6 +260,14 @@ final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         started.close();
+    }
+
+    private void suspectABackupIf(boolean mayBeOne, Home home, ClusterService cluster) {
+        if (mayBeOne) {
+            Map<Integer, List<String>> holders = cluster.map().shards();
+            home.suspectABackup(shard -> holders.getOrDefault(shard, List.of())
+                    .contains(config.self().id()));
+        }
     }
 
     private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {

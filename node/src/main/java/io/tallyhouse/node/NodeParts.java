@@ -65,6 +65,11 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, Me
     }
 
     @Override
+    public List<String> awaitedHolders() {
+        return store.awaitedNodes();
+    }
+
+    @Override
     public Map<String, Double> figures() {
         Map<String, Double> figures = new HashMap<>();
         figures.put("disk.free.bytes", (double) freeBytes());

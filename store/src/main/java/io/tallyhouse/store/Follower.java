@@ -1,6 +1,7 @@
 package io.tallyhouse.store;
 
 import io.tallyhouse.store.format.Response;
+import java.util.List;
 
 /** Repairs what this node missed of one partner's votes, at a cost that follows what was written since it looked. */
 final class Follower {
@@ -22,7 +23,21 @@ final class Follower {
         // own.
         if (feed.disk().index().cursorInto(feed.partner()) >= previous.getHead()) {
             acknowledgements.record(feed.partner(), previous.getCursor(), previous.getHead());
+            if (previous.getHead() > 0) {
+                stopAwaiting(feed.partner());
+            }
         }
         previous = latest;
+    }
+
+    private void stopAwaiting(String partner) {
+        if (feed.disk().index().state().getAwaitedList().contains(partner)) {
+            feed.disk().writer().commit(batch -> {
+                List<String> others = batch.state().getAwaitedList().stream()
+                        .filter(node -> !node.equals(partner))
+                        .toList();
+                batch.state().clearAwaited().addAllAwaited(others);
+            });
+        }
     }
 }

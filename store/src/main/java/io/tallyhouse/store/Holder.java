@@ -116,6 +116,10 @@ final class Holder {
         return recovery.isCaughtUp() ? arrivals.complete() : Map.of();
     }
 
+    List<String> awaited() {
+        return disk.index().state().getAwaitedList();
+    }
+
     void vouch() {
         recovery.vouch();
         pacts.waiveTheSilent();

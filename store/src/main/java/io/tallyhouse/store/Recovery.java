@@ -134,7 +134,7 @@ final class Recovery {
         if (disk.index().state().getLost()) {
             LOG.warn("The store's disk is known to be empty or old, so nobody can vouch for it");
         } else if (!isCaughtUp()) {
-            resume(holdings.aligned(), Recovery::beUnsure);
+            resume(holdings.aligned(), this::beUnsure);
             LOG.warn("The store takes the operator's word that its disk has lost nothing");
         }
     }
@@ -271,7 +271,8 @@ final class Recovery {
     }
 
     /** A node that was not heard may return with the last copy of a write, which repair must not take for abandoned. */
-    private static void beUnsure(DiskState.Builder state) {
+    private void beUnsure(DiskState.Builder state) {
+        state.clearAwaited().addAllAwaited(coordinator.partners());
         state.setUnsureThrough(state.getLastSequence() + FENCE_MARGIN);
     }
 

@@ -70,6 +70,11 @@ public final class StoreService implements AutoCloseable {
         return holder == null ? Map.of() : holder.completeGroups();
     }
 
+    /** The nodes that may have the last copies of objects, since an operator had this one go on without them. */
+    public List<String> awaitedNodes() {
+        return holder == null ? List.of() : holder.awaited();
+    }
+
     /** Stops waiting for a node that is gone for good. If this disk is in fact an old copy, objects may be lost. */
     public void vouch() {
         if (holder != null) {

@@ -74,10 +74,15 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.awaitStoppage("c", Cause.MEMBERS_SILENT, List.of("a"), List.of());
         assertThat(cluster.service(CLIENT).rebuild().join()).isPresent();
         cluster.awaitCaughtUp("b");
+        cluster.restart("b");
+        TestCluster.eventually(
+                () -> assertThat(cluster.service("b").awaitedNodes()).containsExactly("a"));
 
         cluster.start("a");
         cluster.awaitRepaired();
 
+        TestCluster.eventually(
+                () -> assertThat(cluster.service("b").awaitedNodes()).isEmpty());
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
     }

@@ -86,24 +86,28 @@ final class AccountRows {
     }
 
     /** Issues a table id. The account records the shard first, so retention and deletion are sure to reach it. */
-    static HomeReply allocate(int tenant, Allocation allocation, WritableRows rows) {
+    static HomeReply allocate(HomeCommand command, WritableRows rows) {
+        int tenant = command.getTenant();
+        Allocation allocation = command.getAllocate();
         Account account = requireLive(tenant, rows);
         if (account.getNamedTables() >= allocation.getMaxTables()) {
             throw Failure.FORBIDDEN.because("this tenant is at its limit 'tables' of " + allocation.getMaxTables());
         }
         List<Integer> shards = ShardSubsets.grown(
                 tenant, account.getShardsList(), account.getNamedTables(), allocation.getShardsList());
-        long serial = account.getNextSerial() + HomeRows.idFloor(rows).value();
+        long turn = account.getNextSerial() + HomeRows.idFloor(rows).value();
+        long skipped = account.getSkippedSerials() + command.getSerialSkip();
         return put(
                         tenant,
                         account.toBuilder()
                                 .setNextSerial(account.getNextSerial() + 1)
+                                .setSkippedSerials(skipped)
                                 .clearShards()
                                 .addAllShards(shards),
                         rows)
                 .setTable(TableHandle.newBuilder()
-                        .setShard(shards.get(Math.floorMod(serial, shards.size())))
-                        .setSerial(serial))
+                        .setShard(shards.get(Math.floorMod(turn, shards.size())))
+                        .setSerial(turn + skipped))
                 .build();
     }
 

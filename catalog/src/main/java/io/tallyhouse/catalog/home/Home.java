@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,7 @@ public final class Home implements AutoCloseable {
     private final Names names;
     private final Sweeper sweeper;
     private final Review review;
+    private final Doubts doubts;
     private final Duration requestKeyLifetime;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             2, Thread.ofVirtual().name("home-sweeper").factory());
@@ -41,10 +43,11 @@ public final class Home implements AutoCloseable {
             RandomGenerator random,
             Consumer<Duration> pause) {
         requestKeyLifetime = settings.get(TableSettings.REQUEST_KEY);
-        HomeShards shards = new HomeShards(groups, requestKeyLifetime);
+        HomeShards shards = new HomeShards(groups, requestKeyLifetime, random);
         Settler settler = new Settler(shards, lifecycle, pause);
         TenantChores chores = new TenantChores(shards, lifecycle);
-        tenants = new Tenants(chores, clusterShards, random);
+        doubts = new Doubts(shards);
+        tenants = new Tenants(chores, clusterShards, random, doubts);
         limits = new LimitRegistry(shards);
         credentials = new Credentials(shards, random);
         auditLog = new AuditLog(shards);
@@ -52,7 +55,7 @@ public final class Home implements AutoCloseable {
         names = new HomeNames(
                 settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)), maxTables);
         sweeper = new Sweeper(shards, settler, chores);
-        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), clusterShards);
+        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), clusterShards, doubts);
     }
 
     /** Also starts sweeping the shards that this node leads. */
@@ -75,6 +78,14 @@ public final class Home implements AutoCloseable {
         home.timer.scheduleWithFixedDelay(home.sweeper::sweep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         home.timer.scheduleWithFixedDelay(home.review::runIfWanted, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         return home;
+    }
+
+    /**
+     * This node's disk may be from a backup. All nodes restart for one, so it is enough that the registry's own ask for
+     * a review.
+     */
+    public void suspectABackup(IntPredicate holdsShard) {
+        doubts.raise(holdsShard.test(HomeShards.REGISTRY));
     }
 
     public Tenants tenants() {

@@ -24,6 +24,7 @@ final class HomeKeys {
     private static final int REQUEST_KEY = 0x84;
     private static final int KEYRING = 0x85;
     private static final int AUDIT = 0x86;
+    private static final int DROPPED_TABLE = 0x87;
 
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
@@ -67,6 +68,10 @@ final class HomeKeys {
 
     static byte[] name(int tenant, boolean view, TableName name) {
         return append(namesIn(tenant, view, name.getNamespaceList()), name.getName());
+    }
+
+    static byte[] droppedTable(int tenant, long serial) {
+        return Bytes.concat(start(tenant, DROPPED_TABLE), Longs.toByteArray(serial));
     }
 
     static byte[] requestKey(int tenant, String key) {

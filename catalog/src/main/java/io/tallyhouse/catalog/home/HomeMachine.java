@@ -79,8 +79,7 @@ public final class HomeMachine implements StateMachine {
             case SET_RETENTION ->
                 KeyRows.remember(command, AccountRows.setRetention(command, position, rows), position, rows);
             case ERASE -> AccountRows.erase(tenant, rows);
-            case ALLOCATE ->
-                KeyRows.remember(command, AccountRows.allocate(tenant, command.getAllocate(), rows), position, rows);
+            case ALLOCATE -> KeyRows.remember(command, AccountRows.allocate(command, rows), position, rows);
             case CREATE_NAMESPACE ->
                 changeNamespace(command, "create", command.getCreateNamespace(), NamespaceRows::create, position, rows);
             case UPDATE_NAMESPACE ->
@@ -92,6 +91,10 @@ public final class HomeMachine implements StateMachine {
             case SETTLE -> NameRows.settle(command, position, rows);
             case CLAIM_CHORES -> ChoreRows.claim(command.getKeyLifetimeMs(), position, rows);
             case ASK_FOR_REVIEW -> ReviewRows.ask(position, rows);
+            case SKIP_TENANT_IDS -> {
+                RegistryRows.skipTenantIds(Duration.ZERO, position, rows);
+                yield HomeReply.getDefaultInstance();
+            }
             case FINISH_REVIEW -> ReviewRows.finish(command.getFinishReview(), rows);
             case REINSTATE -> RegistryRows.reinstate(command.getReinstate(), position, rows);
             case FINISH_CHORE -> ChoreRows.finish(command.getFinishChore(), rows);
@@ -135,6 +138,7 @@ public final class HomeMachine implements StateMachine {
                         .orElseGet(() -> NameRows.check(query.getRehearse().getReserve(), rows));
             case NAME -> NameRows.find(tenant, query.getName(), rows);
             case NAMES -> NameRows.list(tenant, query.getNames(), rows);
+            case WAS_DROPPED -> NameRows.wasDropped(tenant, query.getWasDropped(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
             case CHORES_DUE -> ChoreRows.anyDue(position, rows);

@@ -156,7 +156,10 @@ final class HomeNames implements Names {
 
     @Override
     public void drop(Tenant tenant, Kind kind, TableName name, Optional<TableId> meant, Optional<RequestKey> key) {
-        changes.run(tenant, reservation(tenant, kind, name, meant, null, key), source -> {
+        HomeCommand.Builder reservation = reservation(tenant, kind, name, meant, null, key);
+        // After the key's fingerprint is made, so that a resend across an upgrade finds its answer.
+        reservation.getReserveBuilder().setDrops(true);
+        changes.run(tenant, reservation, source -> {
             TableId table = Settler.table(tenant.id(), source);
             return new Step(table, change -> lifecycle.drop(table, change.getNameVersion(), change.getDeadlineMs()));
         });

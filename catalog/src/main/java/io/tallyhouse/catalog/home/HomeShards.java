@@ -18,11 +18,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /** Sends commands and queries to home shards, and throws their refusals. */
-record HomeShards(Groups groups, Duration keyLifetime) {
+record HomeShards(Groups groups, Duration keyLifetime, RandomGenerator random) {
     /** The shard that also holds the registry of tenants. */
     static final int REGISTRY = 1;
+
+    /** It leaves a tenant serials for over ten billion tables. */
+    private static final long SERIAL_SKIP_BOUND = 1 << 28;
 
     /**
      * Starts a command for a tenant. The verb and subject join the key's fingerprint, since the body of a request, as
@@ -71,6 +75,7 @@ record HomeShards(Groups groups, Duration keyLifetime) {
     private HomeCommand complete(HomeCommand.Builder command) {
         Actor actor = Actor.current();
         return command.setKeyLifetimeMs(keyLifetime.toMillis())
+                .setSerialSkip(random.nextLong(SERIAL_SKIP_BOUND))
                 .setActor(actor.name())
                 .setActorSerial(actor.secretSerial())
                 .build();

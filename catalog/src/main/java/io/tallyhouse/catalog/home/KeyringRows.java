@@ -46,7 +46,7 @@ final class KeyringRows {
         keyring.addCredentials(CredentialRow.newBuilder()
                 .setName(Client.FIRST)
                 .setRole(TenantRole.ADMIN.key())
-                .setSecret(newSecret(keyring, sha256, position)));
+                .setSecret(newSecret(command, keyring, sha256, position)));
         save(command, keyring, AuditRows.admin("reset-credential", Client.FIRST), position, rows);
     }
 
@@ -62,7 +62,7 @@ final class KeyringRows {
         CredentialRow made = CredentialRow.newBuilder()
                 .setName(change.getName())
                 .setRole(change.getRole())
-                .setSecret(newSecret(keyring, change.getSecretSha256(), position))
+                .setSecret(newSecret(command, keyring, change.getSecretSha256(), position))
                 .build();
         save(
                 command,
@@ -83,7 +83,7 @@ final class KeyringRows {
             credential.setPrevious(
                     credential.getSecret().toBuilder().setEndsAtMs(position.wallTimeMs() + change.getOverlapMs()));
         }
-        credential.setSecret(newSecret(keyring, change.getSecretSha256(), position));
+        credential.setSecret(newSecret(command, keyring, change.getSecretSha256(), position));
         save(
                 command,
                 keyring,
@@ -159,9 +159,10 @@ final class KeyringRows {
                 Math.max(keyring.getLastSerial(), HomeRows.idFloor(rows).value()));
     }
 
-    /** Serials follow the clock, so that a catalog restored from a backup does not issue one again. */
-    private static SecretRow newSecret(Keyring.Builder keyring, ByteString sha256, LogPosition position) {
-        keyring.setLastSerial(Math.max(keyring.getLastSerial() + 1, position.wallTimeMs()));
+    /** Serials follow the clock and skip at random, so that a catalog restored from a backup does not issue one again. */
+    private static SecretRow newSecret(
+            HomeCommand command, Keyring.Builder keyring, ByteString sha256, LogPosition position) {
+        keyring.setLastSerial(Math.max(keyring.getLastSerial() + 1, position.wallTimeMs()) + command.getSerialSkip());
         return SecretRow.newBuilder()
                 .setSerial(keyring.getLastSerial())
                 .setSha256(sha256)

@@ -69,10 +69,23 @@ record NameRepairs(HomeShards shards, TableLifecycle lifecycle, Settler settler)
                                         .toList())));
     }
 
-    /** Lists the table under the name that it has. If another table has that too, this one gets a new name. */
+    /**
+     * Lists the table under the name that it has, unless the home saw it dropped. If another table has that name too,
+     * this one gets a new one.
+     */
     void listUnderItsName(Tenant tenant, TableId table) {
         Naming naming = lifecycle.naming(table);
         if (naming.name().isEmpty() || isListed(tenant, table, naming)) {
+            return;
+        }
+        if (lifecycle.naming(table).version() != naming.version()) {
+            // A rename or a drop came between the two looks.
+            return;
+        }
+        if (shards.query(tenant, HomeQuery.newBuilder().setWasDropped(table.serial()))
+                .getDropped()) {
+            lifecycle.drop(table, naming.version(), naming.logTimeMs() + Settler.STEP_DEADLINE.toMillis());
+            LOG.warn("Table {} of tenant {} is dropped again since the rebuild", table, tenant.name());
             return;
         }
         TableName name = naming.name().get();

@@ -97,6 +97,13 @@ final class NameRows {
                 AccountRows.countNamedTables(
                         change.getTenant(), change.getTable().getShard(), change.hasTo() ? 1 : -1, rows);
             }
+            if (applied && change.getDrops()) {
+                // For good, since the table's shard may be rebuilt from a copy of any age.
+                rows.put(
+                        HomeKeys.droppedTable(
+                                change.getTenant(), change.getTable().getSerial()),
+                        new byte[0]);
+            }
             if (applied) {
                 AuditRows.add(change.getTenant(), act(change), position, rows);
             }
@@ -142,6 +149,12 @@ final class NameRows {
         HomeReply.Builder reply = HomeReply.newBuilder();
         get(tenant, lookup.getIsView(), lookup.getName(), rows).ifPresent(reply::addNameRows);
         return reply.build();
+    }
+
+    static HomeReply wasDropped(int tenant, long serial, Rows rows) {
+        return HomeReply.newBuilder()
+                .setDropped(rows.get(HomeKeys.droppedTable(tenant, serial)) != null)
+                .build();
     }
 
     static HomeReply list(int tenant, Listing listing, Rows rows) {

@@ -25,30 +25,31 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the shards agree again after some were rebuilt from older copies: the registry with the tenants' homes, and the
+ * Makes the shards agree again after some were rebuilt or restored from older copies: the registry with the tenants' homes, and the
  * names with the tables. It walks the whole catalog in the background, on the registry's leader, and is safe to repeat.
  * A deletion that any of a tenant's rows records is finished, and nothing else is deleted.
  */
-record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards) {
+record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards, Doubts doubts) {
     private static final Logger LOG = LoggerFactory.getLogger(Review.class);
 
     void runIfWanted() {
-        if (!shards().groups().ledHere().contains(HomeShards.REGISTRY)) {
-            return;
-        }
         try {
+            doubts.askForReviewOnce();
+            if (!shards().groups().ledHere().contains(HomeShards.REGISTRY)) {
+                return;
+            }
             long wanted = shards().query(
                             HomeShards.REGISTRY, HomeQuery.newBuilder().setReviewWanted(true))
                     .getReviewWanted();
             if (wanted != 0) {
                 run();
                 shards().propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setFinishReview(wanted));
-                LOG.info("The names of all tenants and tables have been reviewed since the rebuild");
+                LOG.info("The names of all tenants and tables have been reviewed");
             }
         } catch (RequestException failure) {
-            LOG.debug("the review after a rebuild must wait: {}", failure.getMessage());
+            LOG.debug("the review of names must wait: {}", failure.getMessage());
         } catch (RuntimeException bug) {
-            LOG.error("the review after a rebuild failed", bug);
+            LOG.error("the review of names failed", bug);
         }
     }
 
@@ -68,7 +69,11 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                     live.put(tenant.id(), tenant);
                     // Under a second name, deleting either would delete both.
                     String name = registration == null ? tenant.name() : registration.getName();
-                    atHome.add(registration(tenant, name, home.getAccount().getGeneration()));
+                    // One that needs nothing is left alone, since it may be deleted meanwhile.
+                    if (registration == null
+                            || !registration.getSuspension().equals(suspension(tenant.homeShard(), tenant.id()))) {
+                        atHome.add(registration(tenant, name, home.getAccount().getGeneration()));
+                    }
                 } else {
                     deleted.add(home.getTenant());
                     if (registration != null && registration.getState() != Registration.State.DELETING) {
@@ -121,11 +126,14 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
     }
 
     private void reinstate(Registration atHome) {
-        Suspension suspension =
-                tenants.keyring(atHome.getHomeShard(), atHome.getTenant()).getSuspension();
+        Suspension suspension = suspension(atHome.getHomeShard(), atHome.getTenant());
         shards().propose(
                         HomeShards.REGISTRY,
                         HomeCommand.newBuilder().setReinstate(atHome.toBuilder().setSuspension(suspension)));
+    }
+
+    private Suspension suspension(int homeShard, int tenant) {
+        return tenants.keyring(homeShard, tenant).getSuspension();
     }
 
     private Map<Integer, Registration> registrations() {

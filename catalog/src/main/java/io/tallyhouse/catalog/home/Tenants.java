@@ -33,8 +33,10 @@ public final class Tenants {
     private final TenantChores chores;
     private final Supplier<List<Integer>> clusterShards;
     private final RandomGenerator random;
+    private final Doubts doubts;
 
-    Tenants(TenantChores chores, Supplier<List<Integer>> clusterShards, RandomGenerator random) {
+    Tenants(TenantChores chores, Supplier<List<Integer>> clusterShards, RandomGenerator random, Doubts doubts) {
+        this.doubts = doubts;
         this.shards = chores.shards();
         this.chores = chores;
         this.clusterShards = clusterShards;
@@ -52,6 +54,7 @@ public final class Tenants {
                 .setName(name)
                 .setHomeShard(homes.get(random.nextInt(homes.size())))
                 .setSecretSha256(Credentials.hash(secret));
+        doubts.skipTenantIdsOnce();
         return enrol(toRegistry(settingSecret(wanted).setRegister(wanted)));
     }
 

@@ -109,7 +109,10 @@ class NamesPropertyTest {
                                 .count())
                 .as("the audit log has each create and drop once, whatever was lost or resent")
                 .isEqualTo(model.namespaces().size() - 1 + model.holders().size());
-        assertThat(cluster.homeRows() - rowsAtStart - acts.size())
+        long dropped = acts.stream()
+                .filter(act -> Set.of("drop-table", "drop-view").contains(act.getAction()))
+                .count();
+        assertThat(cluster.homeRows() - rowsAtStart - acts.size() - dropped)
                 .as("rows left once the sweeper alone has finished")
                 .isEqualTo(model.namespaces().size() - 1 + model.holders().size());
         checkReads();

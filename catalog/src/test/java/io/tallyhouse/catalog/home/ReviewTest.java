@@ -11,7 +11,6 @@ import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableName;
 import java.time.Duration;
@@ -100,9 +99,26 @@ final class ReviewTest {
         cluster.drop(dropped);
         rebuildAndReview(List.of(rebuild));
 
-        KnownBug.stillFails(
-                "the dropped table",
-                () -> assertThat(cluster.find(dropped)).as("the dropped table").isEmpty());
+        assertThat(cluster.find(dropped)).isEmpty();
+        assertThat(cluster.tables.lifecycle().naming(table).name()).isEmpty();
+    }
+
+    /** The first review frees its new name, and must not take that for a drop when a second one looks. */
+    @Test
+    void aTableWhoseRenameWasLostIsNeverTakenForDropped() {
+        List<TableId> tables = IntStream.range(0, 6)
+                .mapToObj(number -> cluster.create("t" + number))
+                .toList();
+        List<Runnable> rebuilds = save(((1 << SHARDS) - 1) & ~(1 << (cluster.tenant.homeShard() - 1)));
+        IntStream.range(0, 6)
+                .forEach(number -> cluster.names.rename(
+                        cluster.tenant, Kind.TABLE, name("t" + number), name("u" + number), NO_KEY));
+
+        rebuildAndReview(rebuilds);
+        rebuildAndReview(rebuilds);
+
+        assertThat(cluster.list().stream().map(name -> cluster.find(name).orElseThrow()))
+                .containsExactlyInAnyOrderElementsOf(tables);
     }
 
     /** A clock that is behind the copy's last write counts as standing at that write. */
@@ -115,9 +131,54 @@ final class ReviewTest {
         rebuild.run();
         TableId next = lone.create("next");
 
-        KnownBug.stillFails(
-                "the new table's id",
-                () -> assertThat(next).as("the new table's id").isNotEqualTo(lost));
+        assertThat(next).isNotEqualTo(lost);
+    }
+
+    /** The earlier rebuild has put the secrets' serials ahead of the clock. */
+    @Test
+    void afterABackupNoTableGetsALostOnesIdAndNoTenantTakesALostOnesTokens() {
+        MemoryHome lone = new MemoryHome(1);
+        lone.groups.saveForRebuild(1).run();
+        Runnable restore = lone.groups.saveBackup(1);
+        TableId lostTable = lone.create("lost");
+        Client lostClient = lone.home.tenants().create("lost", "secret");
+        lone.groups.advance(Duration.ofHours(1));
+        restore.run();
+
+        assertThat(lone.create("next")).isNotEqualTo(lostTable);
+        lone.home.tenants().create("next", "another secret");
+        assertThat(lone.home.tenants().isCurrent(lostClient)).isFalse();
+    }
+
+    /** The nodes were copied one at a time, and came back after a reboot, so nothing was rebuilt. */
+    @ParameterizedTest
+    @MethodSource("shardSets")
+    void aBackupWhoseShardsAreOfDifferentTimesIsReviewedToo(int earlier) {
+        List<TableId> tables = IntStream.range(0, 6)
+                .mapToObj(number -> cluster.create("t" + number))
+                .toList();
+        List<Runnable> backups = cluster.shardIds.stream()
+                .filter(shard -> isIn(earlier, shard))
+                .map(cluster.groups::saveBackup)
+                .toList();
+        IntStream.range(0, 6)
+                .forEach(number -> cluster.names.rename(
+                        cluster.tenant, Kind.TABLE, name("t" + number), name("u" + number), NO_KEY));
+        Tenant late = cluster.newTenant("late");
+        backups.forEach(Runnable::run);
+
+        cluster.home.suspectABackup(_ -> true);
+
+        assertThat(cluster.newTenant("new").id()).isGreaterThan(late.id());
+        cluster.home.review().runIfWanted();
+        assertThat(cluster.list().stream().map(name -> cluster.find(name).orElseThrow()))
+                .containsExactlyInAnyOrderElementsOf(tables);
+        assertThat(tables)
+                .allSatisfy(table -> assertThat(cluster.names.find(
+                                cluster.tenant,
+                                Kind.TABLE,
+                                cluster.tables.lifecycle().naming(table).name().orElseThrow()))
+                        .contains(table));
     }
 
     @Test
@@ -172,7 +233,7 @@ final class ReviewTest {
     }
 
     private List<AuditEntry> ddlAfter(long sequence) {
-        return new HomeShards(cluster.groups, Duration.ofHours(1))
+        return new HomeShards(cluster.groups, Duration.ofHours(1), new Random(1))
                 .query(
                         cluster.tenant,
                         HomeQuery.newBuilder()

@@ -4,6 +4,7 @@ import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.Operation;
@@ -59,6 +60,20 @@ final class RebuiltShardTest {
 
         assertThat(List.of(snapshots, pins, versions))
                 .allSatisfy(ids -> assertThat(ids).isSorted().doesNotHaveDuplicates());
+    }
+
+    @Test
+    void norAfterABackupThatPassesForAPowerCut() {
+        Runnable restore = table.memory.groups().saveBackup(1);
+        long lost = table.append();
+        table.memory.advance(Duration.ofHours(1));
+        restore.run();
+
+        long next = table.append();
+
+        KnownBug.stillFails(
+                "the next snapshot's id",
+                () -> assertThat(next).as("the next snapshot's id").isGreaterThan(lost));
     }
 
     @Test

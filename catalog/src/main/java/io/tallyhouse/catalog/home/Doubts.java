@@ -1,0 +1,38 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+
+/**
+ * What this node owes the registry after a start that may have been from a backup. Its shards may then be of different
+ * times, though none was rebuilt.
+ */
+final class Doubts {
+    private final HomeShards shards;
+    private volatile boolean ofTenantIds;
+    private volatile boolean ofNames;
+
+    Doubts(HomeShards shards) {
+        this.shards = shards;
+    }
+
+    void raise(boolean ofNamesToo) {
+        ofTenantIds = true;
+        ofNames = ofNamesToo;
+    }
+
+    /** A home shard may have tenants whose ids the registry has forgotten. */
+    void skipTenantIdsOnce() {
+        if (ofTenantIds) {
+            NameChanges.changingNothing(() ->
+                    shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setSkipTenantIds(true)));
+            ofTenantIds = false;
+        }
+    }
+
+    void askForReviewOnce() {
+        if (ofNames) {
+            shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
+            ofNames = false;
+        }
+    }
+}
