@@ -7,8 +7,10 @@
 
 **Cause.** `up` treated a cluster that does not serve like a node that does not start. The three commands each had their own `--dir`.
 
-**Fix.** It stops nodes only if one fails to start. Once the cluster has reported a stoppage for 20 s, it prints that, with its cure, and exits with 1. The three share one option.
+**Fix.** It stops nodes only if one fails to start. Once the cluster has reported a stoppage for 20 s while a shard has no leader, it prints that, with its cure, and exits with 1. The three share one option.
 
-**Cost.** `up` now fails on a cluster whose store alone is stopped, where it returned 0 after a minute.
+**A first try** failed on any stoppage. `OperatorIT` showed that to be wrong, since a cluster serves while only its root is stopped.
+
+**Cost.** `up` no longer waits three minutes for a cure from another terminal; run it again afterwards.
 
 **Tests.** `UpAndDownIT#upLeavesAStoppedClusterRunningForItsCure`, which also covers the exit code 4 of `check`, and `#oneNodeIsACluster`.

@@ -17,7 +17,7 @@ final class Readiness implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** @param isStoppage whether the cluster says that a part of it waits for an operator */
+    /** @param isStoppage whether a shard has no leader, and the cluster says that it waits for an operator */
     record Obstacle(String reason, boolean isStoppage) {}
 
     private final HttpClient http;
@@ -45,7 +45,8 @@ final class Readiness implements AutoCloseable {
                         .valueStream()
                         .map(JsonNode::asText)
                         .toList();
-                if (!stopped.isEmpty()) {
+                if (!stopped.isEmpty()
+                        && status.required("shards").valueStream().anyMatch(shard -> !shard.hasNonNull("leader"))) {
                     return Optional.of(new Obstacle(String.join("\n", stopped), true));
                 }
                 boolean active = status.required("nodes")
