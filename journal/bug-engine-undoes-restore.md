@@ -43,10 +43,10 @@ We first listed the one stored file in every partition. The model test refused a
 was not built: the usual query for a table's latest snapshot could have picked it.
 
 The dangling delete needs no history. `DroppedDeletes` refuses a rewrite that leaves fewer deleted rows, if a data file stays that a dropped delete applies to. That is exact for a delete file that names one data file.
-One for a whole partition may have nothing for a file, and Spark drops such files after every rewrite, so it counts only against a file that a listed restore revived.
+One for a whole partition may have nothing for a file, and Spark drops such files after every rewrite, so it counts only against a file that a restore revived. Once the snapshot that added a file has expired, a native rewrite's file counts too.
 
-**Not covered,** from reading the code: the same job with a partition's delete file, once the restore has expired. And a job under snapshot isolation whose data file and deletes were compacted and then
-restored to before those deletes, all while it ran. Serializable isolation, the default, sees the revived file.
+**Still open.** A job under snapshot isolation lands if its data file and deletes were compacted and then restored to before those deletes, all while it ran. That restore changes no delete file. Marking every revived
+file would make Iceberg refuse every changelog across a restore. Serializable isolation, the default, looks for added files. `AncestryTest#anUpdateUnderSnapshotIsolationCannotLandOnAFileThatWasCompactedAndThenRestored` is expected to fail.
 
 **Cost.** The rendering of a native commit or restore that changes delete files lists the partitions of those files, and so does the check of such a rewrite. Neither was timed. Engines' metadata tables show the marks
 in that one snapshot. After a restore, a rewrite of a partition's delete file can be refused in vain until the revived file is rewritten. No stored format changed.

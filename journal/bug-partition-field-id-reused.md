@@ -14,7 +14,8 @@ that gives an id a further meaning. It lets a clash that exists already stand, o
 
 Such tables are not mended in place. Their manifests carry the clashing id in their Avro schemas and cannot change, so a
 renumbered spec would make engines read partition values as null, which is worse than an error. Our SQL still reads them, and
-the changelog's cure is a copy and a swap.
+the changelog's cure is a copy and a swap. We tried it on a table that 0.2.0 had given three meanings of one id. After the upgrade stock Spark
+still refused the table, and after the cure it read every row.
 
 **Cost.** None that was measured.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
@@ -104,16 +105,41 @@ class AncestryTest {
         lake.engine(table).newRewrite().deleteFile(deletes).commit();
     }
 
-    @Test
-    void norOnceThatRestoreHasExpired() {
-        DataFile file = lake.append(table, 0);
-        DeleteFile deletes = deleteFrom(file);
+    @ParameterizedTest
+    @ValueSource(strings = {"file", "partition", "keys"})
+    void norOnceThatRestoreHasExpired(String scope) {
+        DataFile file = lake.dataFile(table, 0);
+        lake.engine(table).newAppend().appendFile(file).commit();
+        DeleteFile deletes = deleteFrom(file, scope);
         lake.commit(table, Operation.DELETE, List.of(), List.of(file));
         RewriteFiles tidying = lake.engine(table).newRewrite().deleteFile(deletes);
         restore(2);
         expireAll();
 
         assertThatThrownBy(tidying::commit).hasMessageContaining("drops deletes");
+    }
+
+    @Test
+    void aPartitionsDeleteFileCanBeDroppedLongAfterAnEngineAppliedIt() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file, "partition");
+        rewriteOf(file).commit();
+        expireAll();
+
+        lake.engine(table).newRewrite().deleteFile(deletes).commit();
+        assertThat(lake.catalog.tables().head(table).getTotals().getDeleteFiles())
+                .isZero();
+    }
+
+    @Test
+    void anUpdateUnderSnapshotIsolationCannotLandOnAFileThatWasCompactedAndThenRestored() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        OverwriteFiles update = updateOf(file);
+        lake.commit(table, Operation.REPLACE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
+        restore(1);
+
+        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(update::commit));
     }
 
     @Test

@@ -54,13 +54,18 @@ record DroppedDeletes(Tables tables, Listing head) {
 
     /** A delete file that names no one file may have nothing for this one, so it counts only if the job may be out of date. */
     private boolean losesDeletes(FileEntry data, List<FileEntry> dropped, List<FileEntry> successors) {
-        boolean wasRevived = dropped.stream().anyMatch(delete -> delete.getAddedSnapshot() <= data.getAddedSnapshot())
-                && head.snapshot(data.getAddedSnapshot())
-                        .filter(adding -> adding.lineage().restoredId().isPresent())
-                        .isPresent();
-        return wasRevived
+        boolean mayBeStale = mayBeRevived(data)
+                && dropped.stream().anyMatch(delete -> delete.getAddedSnapshot() <= data.getAddedSnapshot());
+        return mayBeStale
                 ? successors.stream().noneMatch(DroppedDeletes::namesOneFile)
                 : successors.isEmpty() && dropped.stream().anyMatch(DroppedDeletes::namesOneFile);
+    }
+
+    /** Once its snapshot has expired, a file that a restore added looks like one of a native rewrite. */
+    private boolean mayBeRevived(FileEntry data) {
+        return head.snapshot(data.getAddedSnapshot())
+                .map(adding -> adding.lineage().restoredId().isPresent())
+                .orElse(data.getAddedAlias() == 0 && data.getDataSequenceNumber() < data.getAddedSnapshot());
     }
 
     private FileEntry numbered(FileEntry added) {
