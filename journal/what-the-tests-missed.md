@@ -31,6 +31,8 @@ Torture's new loads come only when asked for, and a hung disk is the last fault 
 
 A copy that waited in a paused node cannot be told from one that is sent late. So `twins` sends one through a single node, where a fault may hold it, and always another after the cause is gone.
 
+Engines' conflict marks arrived at the same time. They are position deletes, which torture could not read, so a run failed whenever a scan met one. It now reads them, and checks that they name none of the snapshot's files.
+
 ## What did not work
 
 - **Restores on the cluster.** We first gave torture a table that kept three snapshots and was restored again and again beside removals. On 0.2.0, 113 answers to restores were all right. Their tries were too short for cleanup to come between.
@@ -42,7 +44,7 @@ A copy that waited in a paused node cannot be told from one that is sent late. S
 |---|---|---|
 | `ReleasedClusterIT` restarted until the replicas agreed | A drift that only a second start mended, and any failed assertion on the way | It restarts at most five times, for a follower that was a command behind. No rows may be copied after the first start has settled. |
 | `CompactionIT` retries a 429 | A false stoppage, which is a 429 too | It is unchanged. The client resends a 429 by itself, so the test could not see one anyway. `PausedNodeIT` asks the node directly, and fails on that very message. |
-| The simulation vouched for any rebooted disk that a stoppage doubted, if some machine had lost data | A shard that stopped for any other reason | It vouches only if that shard names a disk as lost that really was. Seeds 1 to 2,000 still passed. |
+| The simulation vouched for any rebooted disk that a stoppage doubted, if some machine had lost data | A shard that stopped for any other reason | It vouches only if that shard names a disk as lost that really was. Seeds 1 to 6,000 still passed. |
 | The simulation's machines could exit on an unreadable log | That error on a sound disk | Only a machine that has a bad sector may. |
 | The store's two uploads across a partition ran with the relay off | The same race in one round trip | `RelayTest` has its twin, which passed. |
 | `SharedCoresTest` had its light tenant cut from five-sixths of a flooder's share to a third | A wait of 3.7 s | Both are tested. At two-thirds nothing waits. At five-sixths the wait is now 0 to 0.54 s, by when in the second the tenant sends. We did not find out which later change ended the longer wait. |

@@ -29,6 +29,11 @@ record Keeper(Caller caller, Subject table, String name, long snapshotId, long u
                 return;
             }
         }
+        // No client deletes by position, so the marks that engines are shown must reach no file.
+        deletes.stream()
+                .flatMap(file -> contentsOf(file).targets().stream())
+                .filter(target -> data.stream().anyMatch(file -> file.location().equals(target)))
+                .forEach(target -> caller.history().unexpected("a position delete names " + target));
         Map<Integer, Long> deletedBelow = new HashMap<>();
         deletes.forEach(file -> rowsOf(file).forEach(row -> deletedBelow.merge(row, file.sequenceNumber(), Math::max)));
         int[] rows = data.stream()
@@ -65,6 +70,10 @@ record Keeper(Caller caller, Subject table, String name, long snapshotId, long u
     }
 
     private Stream<Integer> rowsOf(Listing.File file) {
-        return Objects.requireNonNull(table.contents().get(file.location())).rows().stream();
+        return contentsOf(file).rows().stream();
+    }
+
+    private FileContents contentsOf(Listing.File file) {
+        return Objects.requireNonNull(table.contents().get(file.location()));
     }
 }

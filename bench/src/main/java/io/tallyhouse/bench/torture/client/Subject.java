@@ -140,7 +140,7 @@ final class Subject {
 
     private byte[] make(String location, int row) {
         byte[] parquet = new EventFile(row, TimeUnit.MICROSECONDS.convert(timeOf(row)), 2, 1).parquet();
-        contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row)));
+        contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row), List.of()));
         return parquet;
     }
 
