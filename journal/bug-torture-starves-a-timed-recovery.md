@@ -9,6 +9,9 @@ So most of the time was a starved JVM's start. That is an inference from one fai
 
 **Fix.** `TortureIT` runs alone again. `GoneMachineIT` keeps its limit, load and neighbours as they were. Torture passed once beside other cluster tests at a load of over 100, so SQL's priority is no longer the reason.
 
+A second reader (a model) ran the test at a load average of 90, and read the logs. Its six reboots healed in 4.0 to 6.0 s. Of each, 2.0 to 4.4 s went by before the node's first connection, and its start ended
+2.2 to 3.4 s later. No timeout showed, with the third node dead or silent. On cores that were far more starved, one of torture's nodes took 65 s to start. So the test waits for a process that needs CPU, and can still fail beside a neighbour that takes it all.
+
 **What is left.** A node's start on starved cores is as slow as before. The earlier 15.8 s, beside `DiskPairsIT`, probably had the same cause.
 
 **Cost.** About three minutes of each build.

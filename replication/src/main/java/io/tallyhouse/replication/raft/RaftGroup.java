@@ -102,6 +102,9 @@ public final class RaftGroup {
 
     public void receive(String fromNode, Envelope envelope) {
         if (!stopped) {
+            if (envelope.hasVoteGranted()) {
+                timers.heardVote(envelope.getTerm());
+            }
             inbox.receive(fromNode, envelope);
             if (envelope.hasAppend()) {
                 timers.heardLeader();

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.raft;
 
+import com.google.common.collect.Comparators;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
@@ -28,6 +29,7 @@ final class Timers implements RaftNodeExecutor {
     private static final long DOUBT_MS = 150;
     private static final int CANDIDACY_MS = 150;
     private static final int MAX_CANDIDACY_FACTOR = 16;
+    private static final Duration SLOWEST_VOTES = Duration.ofSeconds(2);
 
     private final GroupContext context;
     private final Supplier<RaftNodeImpl> node;
@@ -37,6 +39,10 @@ final class Timers implements RaftNodeExecutor {
 
     private long heardLeaderMs;
     private int candidacies;
+    private int askedTerm;
+    private long askedNanos;
+    /** How long the votes of this replica's last candidacy took, even if they came too late. */
+    private Duration votesTook = Duration.ZERO;
 
     Timers(GroupContext context, Supplier<RaftNodeImpl> node) {
         this.context = context;
@@ -66,6 +72,13 @@ final class Timers implements RaftNodeExecutor {
 
     void heardLeader() {
         heardLeaderMs = nowMs;
+    }
+
+    /** Once there is a leader, a vote says only that its sender was away. */
+    void heardVote(int term) {
+        if (term == askedTerm && node.get().getLeaderEndpoint() == null) {
+            votesTook = Comparators.min(Duration.ofNanos(context.platform().nanoTime() - askedNanos), SLOWEST_VOTES);
+        }
     }
 
     /** All groups tick together, so an idle node wakes once for all of them. */
@@ -112,7 +125,8 @@ final class Timers implements RaftNodeExecutor {
     /**
      * MicroRaft would stand again in the next term. Going back to a pre-vote keeps every term within one of a
      * majority's, which recovery relies on. The wait grows, so that slow voters cannot outlast every election. It
-     * begins once the requests for votes have left, which is after this node's own sync.
+     * begins once the requests for votes have left, which is after this node's own sync, and allows for voters
+     * as slow as the last time. Otherwise each hand-over among slow nodes would fail, and leave no leader for seconds.
      */
     private void scheduleEndOfCandidacy() {
         int term = node.get().state().term();
@@ -126,6 +140,13 @@ final class Timers implements RaftNodeExecutor {
                 node.get().runPreVote();
             }
         };
-        context.log().afterSync(() -> context.loop().schedule(end, Duration.ofMillis(waitMs)));
+        // By then a split vote among quick nodes has shown that there is nothing to wait for.
+        Runnable allowForSlowVotes = () -> context.loop().schedule(end, votesTook.multipliedBy(2));
+        context.log()
+                .afterSync(() -> context.loop().execute(() -> {
+                    askedTerm = term;
+                    askedNanos = context.platform().nanoTime();
+                    context.loop().schedule(allowForSlowVotes, Duration.ofMillis(waitMs));
+                }));
     }
 }

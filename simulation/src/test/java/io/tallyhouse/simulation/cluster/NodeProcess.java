@@ -26,6 +26,7 @@ final class NodeProcess implements Platform {
     private final Map<CompletableFuture<?>, Runnable> onDeath = new LinkedHashMap<>();
     private long pausedUntilNanos;
     private long diskStalledUntilNanos;
+    private long diskDelayNanos;
     private boolean alive = true;
 
     NodeProcess(World world, Machine machine) {
@@ -63,6 +64,10 @@ final class NodeProcess implements Platform {
 
     void pause(long nanos) {
         pausedUntilNanos = world.nowNanos() + nanos;
+    }
+
+    void slowDisk(long nanos) {
+        diskDelayNanos = nanos;
     }
 
     void stallDisk(long nanos) {
@@ -127,7 +132,9 @@ final class NodeProcess implements Platform {
     }
 
     private long diskNanos() {
-        return Math.max(0, diskStalledUntilNanos - world.nowNanos()) + chance.nanos(0.1, chance.oneIn(30) ? 200 : 4);
+        return Math.max(0, diskStalledUntilNanos - world.nowNanos())
+                + diskDelayNanos
+                + chance.nanos(0.1, chance.oneIn(30) ? 200 : 4);
     }
 
     private boolean isPaused() {
