@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Vote;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,15 @@ import java.util.Set;
  *
  * @param fences the witnesses' answers to this node's fence
  * @param intact those of them that are not known to have lost data
+ * @param unsureThrough they may have lost writes up to this ballot, by a rebuild or a vouch that this disk has missed
  */
-record DeletedRows(Disk disk, Peers peers, Placement placement, Map<String, Response> fences, Set<String> intact) {
+record DeletedRows(
+        Disk disk,
+        Peers peers,
+        Placement placement,
+        Map<String, Response> fences,
+        Set<String> intact,
+        long unsureThrough) {
     /** Scans every row, but only if the disk is older than a tombstone that has been purged. */
     void dropAll() {
         Index index = disk.index();
@@ -42,10 +51,26 @@ record DeletedRows(Disk disk, Peers peers, Placement placement, Map<String, Resp
             for (int position = 0; position < rows.size(); position++) {
                 long sequence = rows.get(position).getValue().getSequence();
                 if (wasDeleted(sequence, Tally.of(replies.answers(), position, holders))) {
-                    batch.forget(rows.get(position).getKey(), sequence);
+                    forgetUnlessLost(rows.get(position), batch);
                 }
             }
         });
+    }
+
+    /** A write that the partners may have lost looks just like a deleted one. A new vote puts it past their cursors. */
+    private void forgetUnlessLost(Map.Entry<String, Row> row, Batch batch) {
+        Vote vote = row.getValue().getVote();
+        if (vote.hasWrite() && vote.getHeld() && vote.getBallot() < unsureThrough) {
+            batch.vote(
+                    vote.getBallot() + 1,
+                    Proposal.newBuilder()
+                            .setKey(row.getKey())
+                            .setWrite(vote.getWrite())
+                            .setBytesMayFollow(true)
+                            .build());
+        } else {
+            batch.forget(row.getKey(), row.getValue().getSequence());
+        }
     }
 
     /** No intact partner has the row, and one lacks it that has followed the feed past it. Any other may be the last copy. */

@@ -146,6 +146,7 @@ final class Holder {
         jobs.repeat("stoppages", RollCall.PAUSE, reporter::refresh);
         jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
         onceCaughtUp("kinship", RollCall.PAUSE, kinship::checkCurrentPartners);
+        onceCaughtUp("words", RollCall.PAUSE, recovery::learnOfWords);
         onceCaughtUp("pacts", RECOVERY_PAUSE, pacts::advance);
         onceCaughtUp("settle", RECOVERY_PAUSE, pacts::settle);
     }

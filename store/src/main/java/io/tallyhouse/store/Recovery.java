@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.DiskStateOrBuilder;
 import io.tallyhouse.store.format.Keys;
 import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Proposal;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +130,14 @@ final class Recovery {
         }
     }
 
+    /** So that the record of a rebuild or a vouch outlives the disks that it was given to. Only once caught up. */
+    void learnOfWords() {
+        Map<String, Report> reports = rollCall.reports();
+        if (wordMissedBy(disk.index().state(), reports) > 0) {
+            disk.writer().commit(batch -> inheritWord(batch.state(), reports));
+        }
+    }
+
     /** Takes the operator's word that the disk is no old copy, unless it is known to have lost data. */
     synchronized void vouch() {
         holdings.enrol();
@@ -164,6 +174,7 @@ final class Recovery {
         if (!kinship.admitsAll(copied, Standing.CURRENT)) {
             return;
         }
+        long missedWord = wordMissedBy(disk.index().state(), copied);
         Fenced needed =
                 new Fenced(placement.version(), Set.copyOf(witnesses.fenced().keySet()));
         if (!fenced.equals(needed)) {
@@ -172,7 +183,7 @@ final class Recovery {
             long ballot = coordinator.ballots().next() + FENCE_MARGIN;
             acceptor.raiseFloor(ballot);
             Map<String, Response> fences = Maps.filterKeys(fence(needed, ballot), copied::containsKey);
-            new DeletedRows(disk, peers, placement, fences, intact.keySet()).dropAll();
+            new DeletedRows(disk, peers, placement, fences, intact.keySet(), missedWord).dropAll();
             freeOfDeletedRows = true;
             fenced = needed;
         }
@@ -195,6 +206,7 @@ final class Recovery {
         resume(placement, state -> {
             List<Pact> pacts = Pacts.inherited(peers.self(), state.getPactsList(), intact, state.getLastSequence());
             state.clearPacts().addAllPacts(pacts);
+            inheritWord(state, copied);
             if (rebuild != null) {
                 beUnsure(state);
             }
@@ -268,6 +280,25 @@ final class Recovery {
                 batch.vote(vote.getBallot(), proposal.build());
             }
         });
+    }
+
+    /** The ballot up to which these partners are unsure, or zero if this disk knows that already. */
+    private static long wordMissedBy(DiskStateOrBuilder state, Map<String, Report> reports) {
+        return reports.values().stream()
+                .mapToLong(Report::getUnsureThrough)
+                .filter(ballot -> ballot > state.getUnsureThrough())
+                .max()
+                .orElse(0);
+    }
+
+    private void inheritWord(DiskState.Builder state, Map<String, Report> reports) {
+        long ballot = wordMissedBy(state, reports);
+        if (ballot > 0) {
+            Set<String> awaited = new TreeSet<>(state.getAwaitedList());
+            reports.values().forEach(report -> awaited.addAll(report.getAwaitedList()));
+            awaited.retainAll(coordinator.partners());
+            state.setUnsureThrough(ballot).clearAwaited().addAllAwaited(awaited);
+        }
     }
 
     /** A node that was not heard may return with the last copy of a write, which repair must not take for abandoned. */

@@ -55,6 +55,8 @@ final class Reporter {
                 .setBlankId(state.getBlankId())
                 .putAllFounders(state.getFoundersMap())
                 .setCursor(state.getCursorsOrDefault(caller, 0))
+                .setUnsureThrough(state.getUnsureThrough())
+                .addAllAwaited(state.getAwaitedList())
                 .addAllAbsent(absent)
                 .setWaiting(recovery.waiting().isPresent())
                 .setNewestWriteMs(state.getNewestWriteMs())

@@ -87,6 +87,67 @@ class LastCopyTest extends ThreeNodeTest {
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
     }
 
+    /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */
+    @Test
+    void aDiskThatTurnsUpAfterARebuildBringsBackWhatOnlyItHas() throws IOException {
+        StoredObject object = putOnAAndBAndLoseB();
+        Path found = cluster.backUp("a");
+        cluster.wipe("a");
+        rebuildOn("a", "b", "c");
+        deleteAll("a", List.of(cluster.put("a", "brief", bytes(2, SMALL))));
+        cluster.awaitRepaired();
+
+        cluster.powerOff("a");
+        cluster.restore("a", found);
+        cluster.start("a");
+
+        assertComesBackToB(object);
+    }
+
+    @Test
+    void soDoesOneThatFindsARebuiltNodeOnYetAnotherDisk() throws IOException {
+        StoredObject object = putOnAAndBAndLoseB();
+        rebuildOn("b", "c");
+        cluster.settings.remove(StoreSettings.ABSENCE.key());
+        for (String node : List.of("b", "c")) {
+            cluster.restart(node);
+        }
+        cluster.awaitPact("b", "c");
+        for (String node : List.of("b", "c")) {
+            cluster.stop(node);
+            cluster.wipe(node);
+            cluster.start(node);
+            cluster.awaitCaughtUp(node);
+        }
+
+        cluster.start("a");
+
+        assertComesBackToB(object);
+    }
+
+    private StoredObject putOnAAndBAndLoseB() throws IOException {
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        List.of("a", "b").forEach(cluster::stop);
+        cluster.wipe("b");
+        return object;
+    }
+
+    private void rebuildOn(String... nodes) {
+        List.of(nodes).forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
+        TestCluster.eventually(
+                () -> assertThat(cluster.service(CLIENT).rebuild().join()).isPresent());
+        List.of(nodes).forEach(cluster::awaitCaughtUp);
+    }
+
+    private void assertComesBackToB(StoredObject object) throws IOException {
+        TestCluster.eventually(
+                () -> assertThat(cluster.metric("b", "store.objects")).isOne());
+        cluster.awaitRepaired();
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+    }
+
     @Test
     void aNodeThatReturnsAfterAnOldDiskWasVouchedForKeepsWhatOnlyItHas() throws IOException {
         cluster.keepNobodyOut();
