@@ -29,6 +29,14 @@ class TortureIT {
         assertAllKept("--seconds 30 --seed 2 --with ingest,sql --faults clock_step,slow_disk,full_disk_all,add_shard");
     }
 
+    @Test
+    @Timeout(value = 30, unit = TimeUnit.MINUTES)
+    @EnabledOnOs(OS.LINUX)
+    void norDoLateCopiesInheritedNamesReplacementsAndAHungDisk() {
+        assertAllKept("--seconds 20 --seed 3 --with twins,successions,replacements --faults"
+                + " pause,late_requests,partition,hung_disk");
+    }
+
     private static void assertAllKept(String options) {
         List<String> lines =
                 Run.of("torture --scratch target/clusters " + options).lines();
