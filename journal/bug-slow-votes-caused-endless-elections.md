@@ -16,6 +16,7 @@ failed, and each left the group without an answer for 4 to 13 s. [An earlier fix
 | Add a multiple of the candidate's own sync | They succeeded from the first. But it knows nothing of a slow network or slow voters, and a sync that waited for a full disk would make the wait minutes long. |
 
 **What is left.** Each replica still loses its first election among slow nodes. A leader that is silent for 1 s is still replaced, however starved it is. We have no comparison under equal starvation. With the fix, seed 6 on two shared cores used 1.2 to 1.7 terms for each leader in its first eight minutes. The run that showed the bug, which had less CPU still, used 2 to 4.7.
+That run of seed 6 recovered from each of 13 faults in time, and gave no wrong answer. It still failed: no commit of Iceberg's client landed, and one client stopped at [a conflict mark](what-the-tests-missed.md#what-was-added).
 
 **Cost.** A split vote among quick nodes lasts two round trips longer. Not measured.
 
