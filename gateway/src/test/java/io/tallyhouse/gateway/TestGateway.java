@@ -83,7 +83,7 @@ public final class TestGateway implements AutoCloseable {
         Home home = Home.start(
                 overNetwork(),
                 tables.lifecycle(),
-                tables.catalog().shards(),
+                () -> SHARDS,
                 tenant -> admission.allowed(tenant, Limit.TABLES),
                 settings);
         OneNodeCluster cluster = new OneNodeCluster();

@@ -191,15 +191,11 @@ final class Node implements AutoCloseable {
         Pulse pulse = own(new Pulse(admission));
         Groups groups = admission.sharing(direct);
         ObjectStore objects = store.objects();
-        TableShards shards =
-                new TableShards(groups, new MappedShards(cluster), objects, settings, admission::othersAreActive);
+        MappedShards shardCount = new MappedShards(cluster);
+        TableShards shards = new TableShards(groups, shardCount, objects, settings, admission::othersAreActive);
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(
-                groups,
-                shards.lifecycle(),
-                catalog.shards(),
-                tenant -> admission.allowed(tenant, Limit.TABLES),
-                settings));
+                groups, shards.lifecycle(), shardCount, tenant -> admission.allowed(tenant, Limit.TABLES), settings));
         suspectABackupIf(mayBeABackup, home, cluster);
         pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
         Housekeeper housekeeper = own(new Housekeeper(shards, groups, admission::isFull, settings, metrics));

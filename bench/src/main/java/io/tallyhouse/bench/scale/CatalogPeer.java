@@ -60,7 +60,7 @@ public final class CatalogPeer implements AutoCloseable {
                 replication.groups(), shards::size, new ImaginedStore(InstantSource.system()), config.settings());
         catalog = tables.catalog();
         home = Home.start(
-                replication.groups(), tables.lifecycle(), catalog.shards(), _ -> Long.MAX_VALUE, config.settings());
+                replication.groups(), tables.lifecycle(), shards::size, _ -> Long.MAX_VALUE, config.settings());
     }
 
     public Catalog catalog() {

@@ -1,12 +1,12 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.catalog.table.TableLifecycle;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.Groups;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +14,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Everything that the home shards keep, from any node. Each shard must run a {@link HomeMachine}. */
@@ -37,7 +36,7 @@ public final class Home implements AutoCloseable {
     Home(
             Groups groups,
             TableLifecycle lifecycle,
-            Supplier<List<Integer>> clusterShards,
+            ShardCount shardCount,
             IntToLongFunction maxTables,
             Settings settings,
             RandomGenerator random,
@@ -47,15 +46,18 @@ public final class Home implements AutoCloseable {
         Settler settler = new Settler(shards, lifecycle, pause);
         TenantChores chores = new TenantChores(shards, lifecycle);
         doubts = new Doubts(shards);
-        tenants = new Tenants(chores, clusterShards, random, doubts);
+        tenants = new Tenants(chores, shardCount, random, doubts);
         limits = new LimitRegistry(shards);
         credentials = new Credentials(shards, random);
         auditLog = new AuditLog(shards);
         namespaces = new Namespaces(settler);
         names = new HomeNames(
-                settler, clusterShards, new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)), maxTables);
+                settler,
+                shardCount::knownShards,
+                new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)),
+                maxTables);
         sweeper = new Sweeper(shards, settler, chores);
-        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), clusterShards, doubts);
+        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::knownShards, doubts);
     }
 
     /** Also starts sweeping the shards that this node leads. */
@@ -63,13 +65,13 @@ public final class Home implements AutoCloseable {
     public static Home start(
             Groups groups,
             TableLifecycle lifecycle,
-            Supplier<List<Integer>> clusterShards,
+            ShardCount shardCount,
             IntToLongFunction maxTables,
             Settings settings) {
         Home home = new Home(
                 groups,
                 lifecycle,
-                clusterShards,
+                shardCount,
                 maxTables,
                 settings,
                 new SecureRandom(),

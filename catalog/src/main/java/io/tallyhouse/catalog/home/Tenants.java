@@ -9,7 +9,9 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.home.proto.Suspension;
+import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
@@ -21,7 +23,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Tenants and their secrets, from any node. */
@@ -31,22 +32,22 @@ public final class Tenants {
 
     private final HomeShards shards;
     private final TenantChores chores;
-    private final Supplier<List<Integer>> clusterShards;
+    private final ShardCount shardCount;
     private final RandomGenerator random;
     private final Doubts doubts;
 
-    Tenants(TenantChores chores, Supplier<List<Integer>> clusterShards, RandomGenerator random, Doubts doubts) {
+    Tenants(TenantChores chores, ShardCount shardCount, RandomGenerator random, Doubts doubts) {
         this.doubts = doubts;
         this.shards = chores.shards();
         this.chores = chores;
-        this.clusterShards = clusterShards;
+        this.shardCount = shardCount;
         this.random = random;
     }
 
     /** Only the secret's hash is kept. A resend with the same secret gets the first answer while that holds. */
     public Client create(String name, String secret) {
         NameRules.checkShortName("a tenant's", name);
-        List<Integer> homes = clusterShards.get();
+        List<Integer> homes = shardCount.knownShards();
         if (homes.isEmpty()) {
             throw Failure.UNAVAILABLE.because("the cluster has no shards yet");
         }
@@ -67,7 +68,7 @@ public final class Tenants {
     /** The same answer for an unknown client as for a wrong secret. */
     public Optional<Client> authenticate(String clientId, String secret) {
         return Client.address(clientId)
-                .filter(address -> clusterShards.get().contains(address.homeShard()))
+                .filter(address -> isShard(address.homeShard()))
                 .flatMap(address -> {
                     HomeReply found = describe(address.homeShard(), address.tenant());
                     Tenant tenant =
@@ -167,6 +168,11 @@ public final class Tenants {
 
     Keyring keyring(int homeShard, int tenant) {
         return describe(homeShard, tenant).getKeyring();
+    }
+
+    /** A tenant's home may be newer than this node's map, so that alone cannot call it absent. */
+    private boolean isShard(int shard) {
+        return shard > 0 && (shard <= shardCount.known() || shard <= Futures.await(shardCount.latest()));
     }
 
     private HomeReply describe(int homeShard, int tenant) {

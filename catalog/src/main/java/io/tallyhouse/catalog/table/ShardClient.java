@@ -24,7 +24,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Sends commands and queries to table shards, and turns refusals into exceptions. */
 final class ShardClient {
@@ -93,7 +92,7 @@ final class ShardClient {
     }
 
     List<Integer> shards() {
-        return IntStream.rangeClosed(1, shardCount.known()).boxed().toList();
+        return shardCount.knownShards();
     }
 
     TableReply execute(TableCommand.Builder command) {

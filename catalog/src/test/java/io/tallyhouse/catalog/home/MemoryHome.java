@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.catalog.table.TableLifecycle;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
@@ -45,22 +46,22 @@ final class MemoryHome {
     final Names names;
     final Tenant tenant;
 
+    private final TableLifecycle lifecycle;
+
     MemoryHome(int shardCount) {
         shardIds = IntStream.rangeClosed(1, shardCount).boxed().toList();
         shardIds.forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
         MemoryObjectStore store = new MemoryObjectStore(groups.clock());
         tables = new TableShards(groups, () -> shardCount, store, Settings.DEFAULTS);
-        TableLifecycle lifecycle = new TableShards(network, () -> shardCount, store, Settings.DEFAULTS).lifecycle();
-        home = new Home(
-                network,
-                lifecycle,
-                () -> shardIds,
-                _ -> Long.MAX_VALUE,
-                Settings.DEFAULTS,
-                new Random(1),
-                groups::advance);
+        lifecycle = new TableShards(network, () -> shardCount, store, Settings.DEFAULTS).lifecycle();
+        home = node(() -> shardCount);
         names = home.names();
         tenant = newTenant("acme");
+    }
+
+    Home node(ShardCount shardCount) {
+        return new Home(
+                network, lifecycle, shardCount, _ -> Long.MAX_VALUE, Settings.DEFAULTS, new Random(1), groups::advance);
     }
 
     static TableName name(String name) {

@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +49,28 @@ class TenantsTest {
             MemoryRows rows = cluster.groups.rows(shard);
             assertThat(rows.keys()).noneMatch(key -> new String(rows.get(key), UTF_8).contains("a long secret"));
         }
+    }
+
+    @Test
+    void aNodeWhoseMapLacksTheHomeShardNeverCallsARightSecretWrong() {
+        Client client = tenants.create("globex", "right");
+        CompletableFuture<Integer> cutOff = CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("no leader"));
+        Function<CompletableFuture<Integer>, Tenants> behind = latest -> cluster.node(new ShardCount() {
+                    @Override
+                    public int known() {
+                        return client.tenant().homeShard() - 1;
+                    }
+
+                    @Override
+                    public CompletableFuture<Integer> latest() {
+                        return latest;
+                    }
+                })
+                .tenants();
+
+        assertThat(behind.apply(CompletableFuture.completedFuture(4)).authenticate(client.id(), "right"))
+                .contains(client);
+        assertFails(Failure.UNAVAILABLE, () -> behind.apply(cutOff).authenticate(client.id(), "right"));
     }
 
     @Test
