@@ -3,6 +3,7 @@ package io.tallyhouse.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.model.store.UploadReceipts;
 import java.util.Map;
@@ -23,9 +24,11 @@ final class CommitFingerprint {
         return inOrder(CanonicalCommit.of(body.object()));
     }
 
-    /** The fingerprint under which releases up to 0.2.0 kept this commit's key. */
+    /** The fingerprint under which releases up to 0.2.0 kept this commit's key. Their client sent no hex-bounds. */
     static long former(Fields body) {
-        return inOrder(body.object());
+        ObjectNode former = body.object().deepCopy();
+        former.remove(CommitJson.HEX_BOUNDS);
+        return inOrder(former);
     }
 
     private static long inOrder(JsonNode body) {

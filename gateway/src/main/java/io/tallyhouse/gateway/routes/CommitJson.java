@@ -29,7 +29,7 @@ final class CommitJson {
     private static final String BASE = "base-snapshot-id";
     private static final String READ = "read-snapshot-id";
     private static final String UNEDITED = "unedited-since";
-    private static final String HEX_BOUNDS = "hex-bounds";
+    static final String HEX_BOUNDS = "hex-bounds";
     private static final Set<String> FIELDS = Set.of(
             "table-uuid",
             "operation",
