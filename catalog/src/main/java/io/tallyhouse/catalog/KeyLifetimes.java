@@ -10,6 +10,9 @@ public final class KeyLifetimes {
     /** A key dated later than this is kept no longer than any other, or a client could store rows for ever. */
     private static final long MOST_AHEAD_MS = Duration.ofDays(1).toMillis();
 
+    /** No header can hold it, so no client's key does. */
+    private static final char DERIVED_FROM = '\n';
+
     private KeyLifetimes() {}
 
     /** Longer than promised, so that a forgotten key looks too old even from a client whose clock runs ahead. */
@@ -38,6 +41,16 @@ public final class KeyLifetimes {
     public static long untilRefusedMs(String key, long wallTimeMs, long lifetimeMs) {
         long aheadMs = timeMs(key) - wallTimeMs;
         return aheadMs > MOST_AHEAD_MS || aheadMs < -lifetimeMs ? 0 : aheadMs + keptMs(lifetimeMs) + 1;
+    }
+
+    /** A key that the server makes from a client's, and that must last until the client's would be refused. */
+    public static String derived(String name, String clientsKey) {
+        return timeMs(clientsKey) == 0 ? name : name + DERIVED_FROM + clientsKey;
+    }
+
+    /** The dated key that this one was {@linkplain #derived derived} from, or else itself. */
+    public static String origin(String key) {
+        return key.substring(key.lastIndexOf(DERIVED_FROM) + 1);
     }
 
     /** Refuses an unknown key that carries its own time, if it could have been used and forgotten since. */

@@ -56,7 +56,8 @@ final class ChoreRows {
     }
 
     private static void forgetKey(Chore chore, long lifetimeMs, LogPosition position, WritableRows rows) {
-        long waitMs = KeyLifetimes.untilRefusedMs(chore.getForgetKey(), position.wallTimeMs(), lifetimeMs);
+        long waitMs = KeyLifetimes.untilRefusedMs(
+                KeyLifetimes.origin(chore.getForgetKey()), position.wallTimeMs(), lifetimeMs);
         if (waitMs == 0) {
             rows.delete(HomeKeys.requestKey(chore.getTenant(), chore.getForgetKey()));
         } else {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Query;
@@ -76,9 +77,21 @@ final class Attempts {
 
     private static void fireTimer(Query query, int maxLostLeases, QueryEdits edits) {
         if (!QueryStates.isOpen(query)) {
-            edits.forget(query.getId());
+            forget(query, maxLostLeases == 0, edits);
         } else if (!failIfLate(query, edits)) {
             loseLease(query, maxLostLeases, edits);
+        }
+    }
+
+    /** Not before its key would be refused. A beat of an older release did not wait, and its log may reuse the key. */
+    private static void forget(Query query, boolean isOlderBeat, QueryEdits edits) {
+        LogPosition now = edits.now();
+        long waitMs = KeyLifetimes.untilRefusedMs(
+                query.getRequestKey(), now.wallTimeMs(), query.getLifetimes().getKeyMs());
+        if (waitMs == 0 || isOlderBeat) {
+            edits.forget(query.getId());
+        } else {
+            edits.put(query.toBuilder().setDueMs(now.logTimeMs() + waitMs));
         }
     }
 

@@ -138,6 +138,27 @@ class QueryLedgerTest {
         assertThat(storedValues()).isEmpty();
     }
 
+    @Test
+    void aQueryFromAFastClockIsKeptUntilItsKeyWouldBeRefused() {
+        Duration ahead = Duration.ofHours(2);
+        String key = new UUID((groups.clock().millis() + ahead.toMillis()) << 16 | 0x7000, Long.MIN_VALUE).toString();
+        QueryCommand.Beat.Builder beat = QueryCommand.Beat.newBuilder().setMaxLostLeases(3);
+        QueryId id = submit(ledger, 1, key);
+        finish(take(Room.FOR_ANYONE).orElseThrow().getQuery());
+        tidy();
+        groups.advance(RESULT);
+        tidy();
+
+        groups.advance(ahead);
+        ledger.beat(beat);
+        assertThat(submit(ledger, 1, key)).isEqualTo(id);
+
+        groups.advance(KEY);
+        ledger.beat(beat);
+        assertThat(storedValues()).isEmpty();
+        assertThatThrownBy(() -> submit(ledger, 1, key)).hasMessageContaining("too old");
+    }
+
     private List<String> storedValues() {
         List<String> values = new ArrayList<>();
         try (Rows.Cursor cursor = groups.rows(QueryLedger.SHARD).scan(new byte[0], new byte[] {1})) {
@@ -162,11 +183,15 @@ class QueryLedgerTest {
     }
 
     private static QueryId submit(QueryLedger ledger, int tenant) {
+        return submit(ledger, tenant, UUID.randomUUID().toString());
+    }
+
+    private static QueryId submit(QueryLedger ledger, int tenant, String key) {
         String uuid = UUID.randomUUID().toString();
         return ledger.submit(QueryCommand.Submit.newBuilder()
                         .setId(QueryId.newBuilder().setTenant(tenant).setUuid(uuid))
                         .setJob(Job.newBuilder().setSql("SELECT secret"))
-                        .setKey(RequestKey.newBuilder().setKey(uuid))
+                        .setKey(RequestKey.newBuilder().setKey(key))
                         .setLifetimes(Lifetimes.newBuilder()
                                 .setRunMs(RUN.toMillis())
                                 .setResultMs(RESULT.toMillis())

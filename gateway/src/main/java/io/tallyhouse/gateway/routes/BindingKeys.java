@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.catalog.RequestKey;
 
@@ -26,6 +27,8 @@ final class BindingKeys {
                 .putString(options, UTF_8)
                 .putBytes(request.tableName().toByteArray())
                 .hash();
-        return RequestKey.newBuilder().setKey("binding/" + hash).build();
+        return RequestKey.newBuilder()
+                .setKey(KeyLifetimes.derived("binding/" + hash, key.getKey()))
+                .build();
     }
 }
