@@ -2,10 +2,12 @@ package io.tallyhouse.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
@@ -19,13 +21,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal is true of every copy of its request, and stays true. */
@@ -69,7 +76,7 @@ class RefusalsTest extends GatewayTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"would land", "has a stale schema-id", "names a dropped table"})
+    @ValueSource(strings = {"would land", "has a stale schema-id", "names a dropped table", "is by a newer client"})
     void aCommitThatLandedBeforeTheUpgradeGetsItsFirstAnswer(String resend) {
         int schemaId = resend.contains("schema-id") ? 7 : 0;
         String body = table.body("append", "", ",'schema-id':" + schemaId);
@@ -94,7 +101,74 @@ class RefusalsTest extends GatewayTestBase {
             acme.caller.delete(table.path());
         }
 
-        assertThat(commit("k", body).snapshotId()).isOne();
+        String resent =
+                resend.contains("newer client") ? body.replace("'add-files'", "'hex-bounds':true,'add-files'") : body;
+
+        assertThat(commit("k", resent).snapshotId()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"{'tag':'good'}|404|no tag", "{'snapshot-id':1}|410|has expired"})
+    void aRestoreThatHasPinnedItsSnapshotDoesNotLandOnceItsResendWasRefused(String body, int status, String cause) {
+        TestTable brief = acme.table(
+                "brief",
+                new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())),
+                PartitionSpec.unpartitioned(),
+                Map.of("history.expire.max-snapshots-to-keep", "1"));
+        brief.append("a");
+        acme.caller.send("PUT", brief.path() + "/tags/good", "").ok();
+        brief.append("b");
+        Supplier<Reply> restore = () -> acme.caller.keyed("k").post(brief.path() + "/restore", body);
+        Supplier<Reply> wakeFirstCopy = stalledBeforeItLands(restore);
+        acme.caller.delete(brief.path() + "/tags/good").ok();
+        brief.append("c");
+        gateway.advance(Duration.ofMinutes(1));
+
+        restore.get().refused(status, cause);
+
+        wakeFirstCopy.get().refused(status, "use a new key");
+        assertThat(brief.files("")).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    @Test
+    void aRestoreThatFoundNoTableDoesNotLandOnceTheTableHasItsNameBack() {
+        table.append("a");
+        table.append("b");
+        Supplier<Reply> restore = () ->
+                acme.caller.keyed("k").post(table.path() + "/restore?table-uuid=" + table.id(), "{'snapshot-id':1}");
+        Supplier<Reply> wakeFirstCopy = stalledBeforeItLands(restore);
+        acme.rename("t", "away").ok();
+        restore.get().refused(404, "does not exist");
+        acme.rename("away", "t").ok();
+
+        wakeFirstCopy.get();
+
+        KnownBug.stillFails(
+                "rolled back",
+                () -> assertThat(table.files("")).as("rolled back").containsExactlyInAnyOrder("a", "b"));
+    }
+
+    @Test
+    void aLateRestoreFromAFastClockSparesTheNamesNextTable() {
+        long aheadMs = gateway.groups().clock().millis() + Duration.ofHours(2).toMillis();
+        String fastKey = new UUID(aheadMs << 16 | 0x7000, Long.MIN_VALUE).toString();
+        BiFunction<Caller, String, Reply> restore =
+                (sender, key) -> sender.keyed(key).post(table.path() + "/restore", "{'snapshot-id':1}");
+        table.append("a");
+        restore.apply(acme.caller, fastKey).ok();
+        restore.apply(acme.caller, "undated").ok();
+        acme.rename("t", "old").ok();
+        acme.table("t").append("b");
+        gateway.advance(Duration.ofMinutes(70));
+        Caller later = gateway.anonymous()
+                .bearing(acme.signIn().ok().required("access_token").asText());
+        // Keys are swept in order, and this one counts as new once it has been.
+        await().until(() -> restore.apply(later, "undated").status() == 200);
+
+        restore.apply(later, fastKey).refused(410, "no longer has this name");
     }
 
     @Test
@@ -152,6 +226,22 @@ class RefusalsTest extends GatewayTestBase {
 
             tenant.caller.get(path + "/head").refused(404, "does not exist");
         }
+    }
+
+    /** Returns what lets the restore go on, and gives its reply. */
+    private Supplier<Reply> stalledBeforeItLands(Supplier<Reply> restore) {
+        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        gateway.use(
+                (request, delivery) -> request.toStringUtf8().contains("restored-snapshot-id") && stalled.complete(true)
+                        ? woken.thenCompose(_ -> delivery.get())
+                        : delivery.get());
+        CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(restore, Thread::startVirtualThread);
+        assertThat(stalled).succeedsWithin(Duration.ofMinutes(1));
+        return () -> {
+            woken.complete(true);
+            return reply.join();
+        };
     }
 
     private Reply commit(String key, String body) {

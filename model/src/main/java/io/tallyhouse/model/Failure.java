@@ -42,6 +42,14 @@ public enum Failure {
         return httpStatus == 400 || httpStatus == 409;
     }
 
+    /**
+     * Whether a table keeps this refusal of a keyed request, so that no copy lands after it. A missing table is not kept,
+     * since a sender may follow a rename with the same key.
+     */
+    public boolean isKept() {
+        return settlesKey() || this == NOT_FOUND || this == EXPIRED || this == TOO_LARGE;
+    }
+
     public RequestException because(String message) {
         return new RequestException(this, message, null);
     }

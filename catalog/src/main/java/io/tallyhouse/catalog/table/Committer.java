@@ -84,7 +84,7 @@ final class Committer implements Commits {
         }
         Optional<CommitResult> first;
         try {
-            first = failure.failure().settlesKey() ? keepRefusal(table, keys, failure) : lookUp(table, keys);
+            first = failure.failure().isKept() ? keepRefusal(table, keys, failure) : lookUp(table, keys);
         } catch (RequestException failed) {
             throw switch (failed.failure()) {
                 // Without the refusal on record, another copy may still land.

@@ -73,8 +73,7 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
         } catch (RequestException refusal) {
             if (refusal.failure() != Failure.ALREADY_EXISTS) {
                 // A table that is made later might take what was refused now.
-                RequestKey key =
-                        binding.filter(_ -> refusal.failure().settlesKey()).orElseThrow(() -> refusal);
+                RequestKey key = binding.filter(_ -> refusal.failure().isKept()).orElseThrow(() -> refusal);
                 unless(
                         Failure.ALREADY_EXISTS,
                         () -> names().bindOrRefuse(request.tenant(), request.tableName(), key, refusal));

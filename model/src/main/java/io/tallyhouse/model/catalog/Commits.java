@@ -29,8 +29,8 @@ public interface Commits {
 
     /**
      * The last step of a request that has failed. If another copy of it has landed, this returns that answer. Otherwise it
-     * throws the failure, and one that {@linkplain Failure#settlesKey settles the key} is first kept under the first key,
-     * so that no copy can land later.
+     * throws the failure, and one that {@linkplain Failure#isKept is kept} is first put under the first key, so that no
+     * copy can land later.
      */
     CommitResult firstAnswerOrRefuse(TableRef table, List<RequestKey> keys, RequestException failure);
 

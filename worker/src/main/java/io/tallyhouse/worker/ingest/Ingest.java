@@ -146,12 +146,12 @@ public final class Ingest implements EventSink, AutoCloseable {
         try {
             result = catalog.commits().commit(table, batch.commit());
         } catch (RequestException refusal) {
-            boolean mayBeOneKey = refusal.failure().settlesKey() || refusal.failure() == Failure.EXPIRED;
+            boolean mayBeOneKey = refusal.failure().isKept();
             if (refusal.failure() == Failure.CONFLICT || (mayBeOneKey && refuseBadKeys(table.id(), batch))) {
                 return false;
             }
             // The files are ours. A final refusal would be false of the post, whose twin may be landing elsewhere.
-            throw mayBeOneKey || refusal.failure() == Failure.NOT_FOUND
+            throw mayBeOneKey && refusal.failure() != Failure.TOO_LARGE
                     ? Failure.UNAVAILABLE.because(
                             "the events' file was not committed: " + refusal.getMessage(), refusal)
                     : refusal;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.Warehouse;
@@ -81,6 +82,24 @@ class BatchingTest {
         table.evolve(TestTable.EVENTS.findField("id"));
         assertThatThrownBy(() -> otherNode.sendWithKey(table, "k", events)).hasMessageContaining("region");
         table.evolve(TestTable.EVENTS.findField("id"), NestedField.optional(3, "region", Types.StringType.get()));
+
+        List<CompletableFuture<Receipt>> answers = together(Map.entry("k", events), Map.entry("new", "{'id':1}"));
+
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("use a new key");
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aPostThatWasTooLargeStaysRefusedAndFailsNoOtherInItsBatch() {
+        String events = "{'id':90}";
+        List<RequestKey> keys =
+                Sender.post(Sender.bytes(events), "k", "").key().stream().toList();
+        assertThatThrownBy(() -> warehouse
+                        .catalog
+                        .commits()
+                        .firstAnswerOrRefuse(table.ref, keys, Failure.TOO_LARGE.because("too many partitions")))
+                .hasMessage("too many partitions");
 
         List<CompletableFuture<Receipt>> answers = together(Map.entry("k", events), Map.entry("new", "{'id':1}"));
 

@@ -1,0 +1,29 @@
+# A restore was refused with 410, and its earlier copy landed later
+
+## Who found it
+An independent tester (a model), checking a record of clients' requests. Its load met the bug by itself on a slow cluster.
+
+## How it showed
+A restore had pinned its snapshot when its node was paused. The snapshot expired, so the resend got 410, and the writers went on.
+Then the node woke and rolled the table back: 704 rows became 1. A restore by a tag that was removed meanwhile did the same after a 404.
+
+## The cause
+`Committer.firstAnswerOrRefuse` kept only a 400 or 409, as [the earlier fix](bug-refused-request-lands-later.md) left it. Any other refusal
+was taken to hold for every copy, but the first copy's pin let it outlive the cause.
+
+## The fix
+`Failure.isKept` adds a 404 for something in the table, a 410 and a 413. A batch of events asks the same question when it looks for the one post
+that is at fault, or a kept 413 would have failed the whole batch. A post with `create=true` keeps the same refusals at the home shard.
+`Failure.settlesKey`, which clients use, is unchanged, since a 410 for an old key or a 413 for a long body still settles nothing.
+
+## What stays open
+A 404 for the table itself is not kept. If a table is renamed, a resend gets 404, and the table gets its name back, a stalled copy can still land.
+The name is not part of a fingerprint, so keeping that refusal as the others are kept would also shut out a sender that follows the rename with the same key.
+It needs a refusal that is kept by name, and a second read for each key. That was not tried. The manual says which refusals are final.
+
+## The cost
+One log entry and one row for each such refusal of a keyed request. The same bytes then need a new key.
+
+## The tests
+`RefusalsTest#aRestoreThatHasPinnedItsSnapshotDoesNotLandOnceItsResendWasRefused` and `BatchingTest#aPostThatWasTooLargeStaysRefusedAndFailsNoOtherInItsBatch`
+failed before the fix. `RefusalsTest#aRestoreThatFoundNoTableDoesNotLandOnceTheTableHasItsNameBack` is expected to fail.
