@@ -36,6 +36,7 @@ final class Feed {
     private final RaftEndpoint peer;
     private final FollowerState progress;
     private final Outbox outbox;
+    private final Followers followers;
     private final CatchUp catchUp;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private long unansweredBytes;
@@ -48,13 +49,20 @@ final class Feed {
 
     private long acceptedNanos;
 
-    Feed(GroupContext context, RaftState state, RaftEndpoint peer, Outbox outbox, CatchUp catchUp) {
+    Feed(
+            GroupContext context,
+            RaftState state,
+            RaftEndpoint peer,
+            Outbox outbox,
+            Followers followers,
+            CatchUp catchUp) {
         this.context = context;
         this.state = state;
         this.leadership = state.leaderState();
         this.peer = peer;
         this.progress = leadership.getFollowerState(peer);
         this.outbox = outbox;
+        this.followers = followers;
         this.catchUp = catchUp;
         this.sentThrough = progress.nextIndex() - 1;
         this.acceptedNanos = context.platform().nanoTime();
@@ -179,8 +187,10 @@ final class Feed {
         long sequence = context.rounds().nextSequence();
         sentQuery = leadership.querySequenceNumber(state.isVotingMember(peer));
         sentNanos = context.platform().nanoTime();
-        Envelope.Builder envelope =
-                outbox.envelope(peer, state.term()).setQuerySequence(sentQuery).setFlowSequence(sequence);
+        Envelope.Builder envelope = outbox.envelope(peer, state.term())
+                .setQuerySequence(sentQuery)
+                .setFlowSequence(sequence)
+                .setLacksRoom(followers.lackRoom());
         long bytes = 0;
         if (isOnHeap(sentThrough + 1)) {
             Append.Builder append = Append.newBuilder().setCommitIndex(state.commitIndex());

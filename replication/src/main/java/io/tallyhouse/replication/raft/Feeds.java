@@ -18,6 +18,7 @@ final class Feeds {
     private final GroupContext context;
     private final Supplier<RaftNodeImpl> node;
     private final Outbox outbox;
+    private final Followers followers;
     private final CatchUp catchUp;
     private final Comparator<Feed> bestFirst;
     /** As last ranked. */
@@ -25,11 +26,12 @@ final class Feeds {
 
     private boolean sparesWait;
 
-    Feeds(GroupContext context, Supplier<RaftNodeImpl> node, Outbox outbox, CatchUp catchUp) {
+    Feeds(GroupContext context, Supplier<RaftNodeImpl> node, Outbox outbox, Followers followers) {
         this.context = context;
         this.node = node;
         this.outbox = outbox;
-        this.catchUp = catchUp;
+        this.followers = followers;
+        this.catchUp = new CatchUp(context, node, followers);
         this.bestFirst = Comparator.comparing((Feed feed) -> !state().isVotingMember(feed.peer()))
                 .thenComparing(feed -> !feed.isFlowing() || !context.transport().isConnected(feed.node()))
                 .thenComparingLong(feed -> context.rounds().lateness(feed.node()));
@@ -112,7 +114,7 @@ final class Feeds {
         if (state.leaderState() != null) {
             for (RaftEndpoint member : state.remoteMembers()) {
                 if (find(member) == null && !outbox.withholdsFrom(member)) {
-                    feeds.add(new Feed(context, state, member, outbox, catchUp));
+                    feeds.add(new Feed(context, state, member, outbox, followers, catchUp));
                 }
             }
         }

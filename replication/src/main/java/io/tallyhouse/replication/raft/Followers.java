@@ -58,6 +58,11 @@ final class Followers {
         return answeredSince(follower, context.platform().nanoTime() - LATELY.toNanos());
     }
 
+    /** Whether this leader can commit only with the help of a full disk. */
+    boolean lackRoom() {
+        return context.disks().block(node.get().state().votingMembers(), this::answers);
+    }
+
     /** The leader, and the members that answered it lately, lack little and know the membership; empty on a follower. */
     List<Member> caughtUp() {
         RaftState state = node.get().state();

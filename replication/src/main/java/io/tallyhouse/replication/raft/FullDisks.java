@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Which nodes' disks are full, this one's included. A node says so again and again while it is. Thread-safe. */
 public final class FullDisks {
@@ -43,7 +44,7 @@ public final class FullDisks {
     }
 
     /** Whether these voters can commit only with the help of a full disk. */
-    boolean block(Collection<RaftEndpoint> voters) {
+    boolean block(Collection<RaftEndpoint> voters, Predicate<RaftEndpoint> answers) {
         if (!ownIsFull && heardNanos.isEmpty()) {
             return false;
         }
@@ -53,7 +54,7 @@ public final class FullDisks {
             String node = Models.member(voter).getNode();
             if (isFull(node)) {
                 full++;
-            } else if (node.equals(transport.self()) || (!voter.equals(Models.NOBODY) && transport.isConnected(node))) {
+            } else if (node.equals(transport.self()) || answers.test(voter)) {
                 roomy++;
             }
         }

@@ -118,20 +118,24 @@ final class Inbox {
 
     private @Nullable RaftMessage append(RaftEndpoint sender, Envelope envelope) {
         Append append = envelope.getAppend();
-        if (append.getEntriesCount() > 0 && (context.log().isBacklogged() || applying.isBacklogged() || sparesDisk())) {
+        if (append.getEntriesCount() > 0 && (context.log().isBacklogged() || applying.isBacklogged())) {
             return null;
         }
+        // A full disk keeps the room that its log has left for when the group cannot do without it. It still answers,
+        // as
+        // to a heartbeat, or it would be put out. With no flow sequence, that does not prompt the leader to send again.
+        boolean declines = append.getEntriesCount() > 0 && context.disks().ownIsFull() && !envelope.getLacksRoom();
         return Models.FACTORY
                 .createAppendEntriesRequestBuilder()
                 .setGroupId(node.getGroupId())
                 .setSender(sender)
                 .setTerm(envelope.getTerm())
                 .setQuerySequenceNumber(envelope.getQuerySequence())
-                .setFlowControlSequenceNumber(envelope.getFlowSequence())
+                .setFlowControlSequenceNumber(declines ? 0 : envelope.getFlowSequence())
                 .setPreviousLogTerm(append.getPrevious().getTerm())
                 .setPreviousLogIndex(append.getPrevious().getIndex())
                 .setCommitIndex(append.getCommitIndex())
-                .setLogEntries(upToOwnRemoval(append.getEntriesList()).stream()
+                .setLogEntries(upToOwnRemoval(declines ? List.of() : append.getEntriesList()).stream()
                         .map(Models::logEntry)
                         .toList())
                 .build();
@@ -145,12 +149,6 @@ final class Inbox {
             }
         }
         return entries;
-    }
-
-    /** A full disk keeps the room that its log has left for when the group cannot do without it. */
-    private boolean sparesDisk() {
-        return context.disks().ownIsFull()
-                && !context.disks().block(node.state().votingMembers());
     }
 
     /** A message that would have this replica back the log that ends at {@code last}. */

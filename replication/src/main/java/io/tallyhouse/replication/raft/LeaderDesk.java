@@ -58,7 +58,7 @@ final class LeaderDesk {
         this.feeds = feeds;
         this.standing = standing;
         LeaderClock clock = new LeaderClock(context, node.state(), rows);
-        this.proposals = new Proposals(context, node, rows, applying, clock, this::wake);
+        this.proposals = new Proposals(context, node, rows, applying, followers, clock, this::wake);
         this.queries = new Queries(context, node, rows, applying, readers, clock, halt);
         this.handover = new Handover(context, node, followers);
         this.absences = new Absences(context, node.state(), followers);
@@ -94,9 +94,7 @@ final class LeaderDesk {
     void tick(boolean unfit) {
         proposals.expire();
         queries.expire();
-        if (context.disks().ownIsFull()
-                && leads()
-                && !context.disks().block(node.state().votingMembers())) {
+        if (context.disks().ownIsFull() && leads() && !followers.lackRoom()) {
             followers.caughtUp().forEach(member -> {
                 var _ = handover.begin(member.getNode());
             });

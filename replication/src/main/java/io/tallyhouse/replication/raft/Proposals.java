@@ -48,6 +48,7 @@ final class Proposals {
     private final StepTimer applyingTimes;
     private final Reply unknown;
     private final ApplyQueue applying;
+    private final Followers followers;
     private final Runnable wake;
     /** Those that are in the log, oldest first. */
     private final Deque<Sent> unanswered = new ArrayDeque<>();
@@ -59,9 +60,11 @@ final class Proposals {
             RaftNodeImpl node,
             RowStore rows,
             ApplyQueue applying,
+            Followers followers,
             LeaderClock clock,
             Runnable wake) {
         this.applying = applying;
+        this.followers = followers;
         this.wake = wake;
         this.context = context;
         this.node = node;
@@ -87,7 +90,7 @@ final class Proposals {
 
     void appendNext() {
         RaftState state = node.state();
-        boolean lacksRoom = context.disks().block(state.votingMembers());
+        boolean lacksRoom = followers.lackRoom();
         if (lacksRoom) {
             queue.answer(
                     queue.take(Integer.MAX_VALUE, Long.MAX_VALUE),

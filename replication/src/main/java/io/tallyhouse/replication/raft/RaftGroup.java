@@ -69,7 +69,7 @@ public final class RaftGroup {
                 this::node,
                 () -> applying.isBehind() || hasDiskTrouble(),
                 this::mayCampaign);
-        this.feeds = new Feeds(context, this::node, outbox, new CatchUp(context, this::node, followers));
+        this.feeds = new Feeds(context, this::node, outbox, followers);
         LogStore store = new LogStore(context, this::node, feeds);
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(context.group())

@@ -120,6 +120,7 @@ public final class LocalReplicas implements AutoCloseable {
         });
         diskWatch.watch();
         metrics.gauge("replication.disk.full", disks, known -> known.ownIsFull() ? 1 : 0);
+        metrics.gauge("replication.disk.failing", log, shared -> shared.isFailing() ? 1 : 0);
         metrics.gauge("replication.groups.led", this, hosted -> hosted.led().size());
         metrics.gauge(
                 "replication.groups.waiting",

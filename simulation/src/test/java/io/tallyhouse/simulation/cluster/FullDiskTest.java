@@ -53,6 +53,35 @@ class FullDiskTest extends ScriptedRun {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void readsGoOnWhenANodeDiesLongAfterAnotherFilled(int dying) {
+        run(1, 3, () -> {
+            List<Machine> others = fillTheLastHolderForLong();
+            others.get(dying).kill();
+            world.sleep(5 * SECOND);
+            read(others.get(1 - dying));
+
+            holders.getLast().drive().setFreeBytes(Long.MAX_VALUE);
+            others.get(dying).start();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void commandsGoOnWhenADiskIsReplacedLongAfterAnotherFilled(int emptied) {
+        run(1, 3, () -> {
+            Machine machine = fillTheLastHolderForLong().get(emptied);
+            machine.losePower();
+            machine.drive().empty();
+            machine.start();
+            world.sleep(15 * SECOND);
+            write(machine);
+
+            holders.getLast().drive().setFreeBytes(Long.MAX_VALUE);
+        });
+    }
+
     /** The only whole replica takes no command until another has copied it, so nothing else would show it the error. */
     @ParameterizedTest
     @MethodSource("diskSteps")
@@ -96,6 +125,17 @@ class FullDiskTest extends ScriptedRun {
             read(holders.getFirst());
             holders.forEach(holder -> holder.drive().setFreeBytes(Long.MAX_VALUE));
         });
+    }
+
+    /** Returns the other holders. */
+    private List<Machine> fillTheLastHolderForLong() {
+        holders.getLast().drive().setFreeBytes(1 << 20);
+        world.sleep(SECOND);
+        for (int count = 0; count < 20; count++) {
+            write(holders.getFirst());
+            world.sleep(SECOND);
+        }
+        return holders.subList(0, 2);
     }
 
     private static IntStream diskSteps() {
