@@ -5,14 +5,21 @@ import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static io.tallyhouse.catalog.home.MemoryHome.definition;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +28,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,6 +190,96 @@ final class ReviewTest {
                         .contains(table));
     }
 
+    /** Another node asks for the review. This one has restarted since the restore, or began on an empty directory. */
+    @Test
+    void afterABackupANodeWithNoDoubtsIssuesNoLivingTenantsId() {
+        Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
+        List<Integer> living = IntStream.range(0, 9)
+                .mapToObj(each -> cluster.newTenant("late" + each))
+                .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
+                .map(Tenant::id)
+                .toList();
+        restore.run();
+        reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
+
+        KnownBug.stillFails("the ids in the registry", () -> {
+            for (int each = 0; each < 9; each++) {
+                String name = "new" + each;
+                // A create that meets the other tenant's account is refused, but leaves its registration.
+                catchThrowable(() -> tenants.create(name, "secret"));
+                assertThat(living)
+                        .as("the ids in the registry")
+                        .doesNotContain(tenants.named(name).id());
+            }
+        });
+    }
+
+    /** It is made once the review has read the registry, and deleted before the review's next command. */
+    @Test
+    void aTenantThatIsMadeAndDeletedDuringAReviewStaysDeleted() {
+        AtomicBoolean made = new AtomicBoolean();
+        AtomicBoolean deletionIsDue = new AtomicBoolean();
+        Review review = reviewAfterAReboot(() -> {
+            if (!made.getAndSet(true)) {
+                tenants.create("brief", "secret");
+                deletionIsDue.set(true);
+            }
+            return cluster.shardIds;
+        });
+
+        cluster.network.during(
+                () -> {
+                    if (deletionIsDue.getAndSet(false)) {
+                        tenants.delete("brief", Optional.empty());
+                        cluster.sweepAfter(Duration.ofSeconds(1));
+                        assertFails(Failure.NOT_FOUND, () -> tenants.status("brief"));
+                    }
+                    return Fault.NONE;
+                },
+                review::runIfWanted);
+        cluster.sweepAfter(Duration.ofMinutes(1));
+
+        assertThat(made).isTrue();
+        KnownBug.stillFails(
+                "the tenants that are listed",
+                () -> assertThat(tenants.list("", 10).items())
+                        .as("the tenants that are listed")
+                        .extracting(Tenants.Status::name)
+                        .containsExactly("acme"));
+    }
+
+    @Test
+    void aRetentionThatIsSetAfterABackupReachesAShardWhoseCopyWasLater() {
+        TableRef table = IntStream.range(0, 6)
+                .mapToObj(number -> cluster.create("t" + number))
+                .filter(id -> id.shard() != cluster.tenant.homeShard())
+                .map(TableRef::byId)
+                .findFirst()
+                .orElseThrow();
+        Runnable restore = cluster.groups.saveBackup(cluster.tenant.homeShard());
+        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(2).build(), Optional.empty());
+        cluster.groups.advance(Duration.ofHours(1));
+        restore.run();
+        cluster.home.suspectABackup(_ -> true);
+        cluster.home.review().runIfWanted();
+
+        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(100).build(), Optional.empty());
+
+        Commit commit = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                .build();
+        IntStream.range(0, 10).forEach(_ -> cluster.tables.catalog().commits().commit(table, commit));
+        cluster.groups.advance(Duration.ofMinutes(10));
+        while (cluster.tables.tidy(table.id().shard())) {
+            cluster.groups.advance(Duration.ofMillis(1));
+        }
+        KnownBug.stillFails(
+                "the snapshots that are kept",
+                () -> assertThat(cluster.tables.catalog().tables().snapshots(table, 0, 100))
+                        .as("the snapshots that are kept")
+                        .hasSize(10));
+    }
+
     @Test
     void aDeletionThatTheHomeRecordsIsFinished() {
         Tenant doomed = IntStream.range(0, 9)
@@ -230,6 +329,14 @@ final class ReviewTest {
         assertThat(ddlAfter(0)).extracting(AuditEntry::getSubject).containsExactly("ns", "ns.kept", "ns.new");
         assertThat(ddlAfter(lostSequence)).extracting(AuditEntry::getSubject).containsExactly("ns.new");
         assertThat(ddlAfter(ddlAfter(0).getLast().getSequence())).isEmpty();
+    }
+
+    /** The review of another node than the one that takes this test's requests. */
+    private Review reviewAfterAReboot(Supplier<List<Integer>> clusterShards) {
+        NameRepairs repairs = cluster.home.review().names();
+        Doubts doubts = new Doubts(repairs.shards());
+        doubts.raise(true);
+        return new Review(tenants, repairs, clusterShards, doubts);
     }
 
     private List<AuditEntry> ddlAfter(long sequence) {
