@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.plan.PlanPage;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.LargeWork;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;

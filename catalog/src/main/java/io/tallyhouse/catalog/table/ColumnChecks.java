@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.table;
 
-import com.google.common.base.Suppliers;
 import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.NameHistories;
@@ -8,6 +7,7 @@ import io.tallyhouse.data.columns.NewFileIds;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.parquet.NewFileTypes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.LargeWork;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -38,11 +38,20 @@ import org.apache.iceberg.SchemaParser;
  * Compares the footers of a commit's files with the schema that the commit is for. A known upload is spared this, unless
  * the table's past lets a writer have other columns in mind. The shard sends back a commit whose node did not know that.
  */
-record ColumnChecks(Tables tables, ObjectStore store) {
-    private static final int FOOTERS_AT_ONCE = 32;
+final class ColumnChecks {
+    private static final int FILES_AT_ONCE = 32;
+    private static final int USUAL_SCHEMAS_ON_NODE = 128;
+    private static final int LARGE_SCHEMAS_ON_NODE = 4;
 
-    /** Their schemas take more memory to unpack and parse. */
-    private static final int OTHER_FORMATS_AT_ONCE = 4;
+    private final Tables tables;
+    private final ObjectStore store;
+    private final LargeWork usualSchemas = new LargeWork(USUAL_SCHEMAS_ON_NODE);
+    private final LargeWork largeSchemas = new LargeWork(LARGE_SCHEMAS_ON_NODE);
+
+    ColumnChecks(Tables tables, ObjectStore store) {
+        this.tables = tables;
+        this.store = store;
+    }
 
     /** Whether the commit needs {@link #checkAll}. Never blocks. */
     boolean concernAll(TableId table, Commit commit, boolean wasSentBack) {
@@ -72,37 +81,51 @@ record ColumnChecks(Tables tables, ObjectStore store) {
             List<Addition.Builder> files,
             List<StoredObject> objects,
             Supplier<TableLayout> layout) {
-        Supplier<Rules> rules = Suppliers.memoize(() -> rules(table, commit, layout.get()));
-        IntStream.range(0, files.size())
-                .filter(index -> Footers.hasTableColumns(files.get(index).getFile()))
-                .boxed()
-                .gather(Gatherers.mapConcurrent(FOOTERS_AT_ONCE, index -> Map.entry(index, footer(objects.get(index)))))
-                .forEachOrdered(found -> found.getValue().ifPresent(footer -> {
-                    FileEntry.Builder file = files.get(found.getKey()).getFileBuilder();
-                    rules.get().check(footer, file, TablePaths.uri(table, file.getPath()));
-                }));
-        IntStream.range(0, files.size())
-                .filter(index -> isAvroOrOrc(files.get(index).getFile())
-                        && mayHaveHadOtherTypes(rules.get().definition()))
+        List<FileEntry> entries = files.stream().map(Addition.Builder::getFile).toList();
+        if (entries.stream().noneMatch(file -> Footers.hasTableColumns(file) || isAvroOrOrc(file))) {
+            return;
+        }
+        // This may wait for the table's shard, so it must not hold a place.
+        Rules rules = rules(table, commit, layout.get());
+        List<Boolean> keepStatistics = IntStream.range(0, entries.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
-                        OTHER_FORMATS_AT_ONCE,
-                        index -> reading(objects.get(index), object -> {
-                            FileEntry file = files.get(index).getFile();
-                            rules.get().checkTypes(store, object, file, TablePaths.uri(table, file.getPath()));
-                            return index;
-                        })))
-                .forEach(_ -> {});
+                        FILES_AT_ONCE,
+                        index ->
+                                reading(objects.get(index), object -> check(table, rules, entries.get(index), object))))
+                .toList();
+        IntStream.range(0, files.size())
+                .filter(index -> !keepStatistics.get(index))
+                .forEach(index -> files.get(index).getFileBuilder().clearColumns());
+    }
+
+    /** Returns whether the file may keep its statistics. Its schema is in memory only while it has a place. */
+    private boolean check(TableId table, Rules rules, FileEntry file, StoredObject object) {
+        String location = TablePaths.uri(table, file.getPath());
+        try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
+                LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
+            if (Footers.hasTableColumns(file)) {
+                usual.take();
+                return Footers.schema(store, object, () -> {
+                            usual.release();
+                            large.take();
+                        })
+                        .map(footer -> rules.check(footer, file, location))
+                        .orElse(true);
+            }
+            if (isAvroOrOrc(file) && mayHaveHadOtherTypes(rules.definition())) {
+                // However short they are, their schemas may unpack to megabytes.
+                large.take();
+                rules.checkTypes(store, object, file, location);
+            }
+            return true;
+        }
     }
 
     private static boolean isAvroOrOrc(FileEntry file) {
         return file.getKind() != FileKind.POSITION_DELETES
                 && !file.getFormat().isEmpty()
                 && file.getKeyMetadata().isEmpty();
-    }
-
-    private Optional<Footers.Stored> footer(StoredObject object) {
-        return reading(object, _ -> Footers.schema(store, object));
     }
 
     private static <T> T reading(StoredObject object, Function<StoredObject, T> read) {
@@ -158,7 +181,8 @@ record ColumnChecks(Tables tables, ObjectStore store) {
             Map<Integer, PartitionSpec> specs,
             TableColumns columns,
             NewFileIds ids) {
-        void check(Footers.Stored footer, FileEntry.Builder file, String location) {
+        /** False if readers refuse the file. */
+        boolean check(Footers.Stored footer, FileEntry file, String location) {
             if (definition.getNames().getReusesNames()) {
                 columns.requireNoReusedName(footer.root(), location);
             }
@@ -170,13 +194,12 @@ record ColumnChecks(Tables tables, ObjectStore store) {
                 columns.identify(footer.root(), location);
             } catch (RequestException _) {
                 // Readers refuse it, but only if no filter has skipped it by the bounds of other columns.
-                file.clearColumns();
-                return;
+                return false;
             }
             if (mayHaveHadOtherTypes(definition)) {
-                new NewFileTypes(schema, columns)
-                        .requireFit(footer.elements(), file.build(), spec(file.getSpecId()), location);
+                new NewFileTypes(schema, columns).requireFit(footer.elements(), file, spec(file.getSpecId()), location);
             }
+            return true;
         }
 
         void checkTypes(ObjectStore store, StoredObject object, FileEntry file, String location) {

@@ -32,7 +32,13 @@ public final class Footers {
     private static final int TRAILER_BYTES = 8;
 
     private static final int TAIL_BYTES = 32 << 10;
-    /** The schema comes first in a footer. */
+
+    /** The schema comes first in a footer, and is seldom larger than this. */
+    private static final int USUAL_SCHEMA_BYTES = 64 << 10;
+
+    /** Decoded, a column takes some hundred bytes, however few it takes in the file. */
+    private static final int USUAL_COLUMNS = 4096;
+
     private static final int MAX_SCHEMA_BYTES = 4 << 20;
 
     private static final int MAX_SKIPPED_DEPTH = 16;
@@ -40,6 +46,9 @@ public final class Footers {
 
     /** A file's schema as a tree, and as its footer lists it. */
     public record Stored(StoredColumn root, List<SchemaElement> elements) {}
+
+    /** @param footerBytes zero if the object does not end as a Parquet file does */
+    private record Glance(Optional<Stored> schema, int footerBytes) {}
 
     private Footers() {}
 
@@ -52,28 +61,50 @@ public final class Footers {
 
     /** Empty if the object has no footer that can be decoded, in which case no reader shows any of its values. */
     public static Optional<StoredColumn> columns(ObjectStore store, StoredObject object) {
-        return schema(store, object).map(Stored::root);
+        return schema(store, object, () -> {}).map(Stored::root);
     }
 
-    /** Empty where {@link #columns} is. */
-    public static Optional<Stored> schema(ObjectStore store, StoredObject object) {
-        if (object.size() < TRAILER_BYTES) {
-            return Optional.empty();
+    /**
+     * Empty where {@link #columns} is.
+     *
+     * @param beforeLargeRead runs before a schema is read that may take many megabytes. Nothing is held meanwhile
+     */
+    public static Optional<Stored> schema(ObjectStore store, StoredObject object, Runnable beforeLargeRead) {
+        Glance first = glance(store, object);
+        if (first.schema().isPresent() || first.footerBytes() == 0) {
+            return first.schema();
         }
+        beforeLargeRead.run();
+        return decode(footerStart(store, object, first.footerBytes(), MAX_SCHEMA_BYTES), Integer.MAX_VALUE);
+    }
+
+    private static Glance glance(ObjectStore store, StoredObject object) {
         int tailBytes = (int) Math.min(TAIL_BYTES, object.size());
-        byte[] tail = read(store, object, object.size() - tailBytes, tailBytes);
+        byte[] tail =
+                tailBytes < TRAILER_BYTES ? new byte[0] : read(store, object, object.size() - tailBytes, tailBytes);
         int length = footerLength(tail);
-        long start = object.size() - TRAILER_BYTES - length;
-        return length <= tailBytes - TRAILER_BYTES || start < 0
-                ? schemaIn(tail)
-                : decode(read(store, object, start, Math.min(length, MAX_SCHEMA_BYTES)));
+        if (length <= 0 || length > object.size() - TRAILER_BYTES) {
+            return new Glance(Optional.empty(), 0);
+        }
+        byte[] start = footerIn(tail).orElseGet(() -> footerStart(store, object, length, USUAL_SCHEMA_BYTES));
+        return new Glance(decode(start, USUAL_COLUMNS), length);
+    }
+
+    private static byte[] footerStart(ObjectStore store, StoredObject object, int footerBytes, int maxBytes) {
+        return read(store, object, object.size() - TRAILER_BYTES - footerBytes, Math.min(footerBytes, maxBytes));
     }
 
     /** Empty unless these last bytes of a file hold its whole footer. */
     static Optional<Stored> schemaIn(byte[] tail) {
+        return footerIn(tail).flatMap(footer -> decode(footer, Integer.MAX_VALUE));
+    }
+
+    private static Optional<byte[]> footerIn(byte[] tail) {
         int end = tail.length - TRAILER_BYTES;
         int length = footerLength(tail);
-        return length <= 0 || length > end ? Optional.empty() : decode(Arrays.copyOfRange(tail, end - length, end));
+        return length <= 0 || length > end
+                ? Optional.empty()
+                : Optional.of(Arrays.copyOfRange(tail, end - length, end));
     }
 
     /** Not positive if the bytes do not end as a Parquet file does. */
@@ -86,9 +117,9 @@ public final class Footers {
                 : 0;
     }
 
-    private static Optional<Stored> decode(byte[] footer) {
+    private static Optional<Stored> decode(byte[] footer, int maxColumns) {
         try {
-            List<SchemaElement> elements = elements(footer);
+            List<SchemaElement> elements = elements(footer, maxColumns);
             return Optional.of(new Stored(
                     StoredColumn.of(elements.stream().map(Footers::node).toList()), elements));
         } catch (TException | RuntimeException | StackOverflowError damaged) {
@@ -97,7 +128,7 @@ public final class Footers {
         }
     }
 
-    private static List<SchemaElement> elements(byte[] footer) throws TException {
+    private static List<SchemaElement> elements(byte[] footer, int maxColumns) throws TException {
         TProtocol thrift = BoundedThrift.of(ByteBuffer.wrap(footer));
         thrift.readStructBegin();
         TField field = thrift.readFieldBegin();
@@ -108,8 +139,12 @@ public final class Footers {
             TProtocolUtil.skip(thrift, field.type, MAX_SKIPPED_DEPTH);
             field = thrift.readFieldBegin();
         }
+        int columns = thrift.readListBegin().size;
+        if (columns > maxColumns) {
+            throw new TException("the schema has too many columns");
+        }
         List<SchemaElement> elements = new ArrayList<>();
-        for (int left = thrift.readListBegin().size; left > 0; left--) {
+        for (int left = columns; left > 0; left--) {
             SchemaElement element = new SchemaElement();
             element.read(thrift);
             elements.add(element);

@@ -1,8 +1,8 @@
 package io.tallyhouse.iceberg.render;
 
 import io.tallyhouse.iceberg.DeleteTargets;
-import io.tallyhouse.iceberg.LargeWork;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.LargeWork;
 import io.tallyhouse.model.Patiently;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;

@@ -2,7 +2,6 @@ package io.tallyhouse.iceberg.render;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.tallyhouse.iceberg.LargeWork;
 import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
@@ -10,6 +9,7 @@ import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.LargeWork;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;

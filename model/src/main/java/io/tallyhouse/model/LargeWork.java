@@ -1,10 +1,10 @@
-package io.tallyhouse.iceberg;
+package io.tallyhouse.model;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.concurrent.Semaphore;
 
-/** A node's few places for work that takes much memory. A tenant gets at most half of them, and waits for those first. */
+/** A node's places for work that takes much memory. A tenant gets at most half of them, and waits for those first. */
 public final class LargeWork {
     private final Semaphore ofNode;
     private final LoadingCache<Integer, Semaphore> ofTenants;
@@ -42,6 +42,10 @@ public final class LargeWork {
 
         @Override
         public void close() {
+            release();
+        }
+
+        public void release() {
             if (isTaken) {
                 isTaken = false;
                 ofNode.release();
