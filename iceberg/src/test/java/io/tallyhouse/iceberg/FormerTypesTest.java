@@ -28,6 +28,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
@@ -71,6 +72,8 @@ class FormerTypesTest {
                 Arguments.of(of(Types.TimestampType.withoutZone()), of(Types.TimestampType.withZone())),
                 Arguments.of(of(Types.DecimalType.of(9, 2)), of(Types.DecimalType.of(9, 3))),
                 Arguments.of(of(Types.BinaryType.get()), TEXT),
+                Arguments.of(TEXT, of(Types.BinaryType.get())),
+                Arguments.of(of(Types.UUIDType.get()), of(Types.FixedType.ofLength(16))),
                 Arguments.of(NUMBER, struct),
                 Arguments.of(
                         of(Types.ListType.ofOptional(2, Types.DateType.get())),
@@ -130,6 +133,22 @@ class FormerTypesTest {
         replaceEmptyWith(TEXT);
 
         assertThatThrownBy(append(upload(new byte[] {1, 2, 3}, suffix))::commit).hasMessageContaining("it is not");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneWithNullsInARequiredFieldUnlessTheyMayBeItsStructs(boolean isStructOptional) throws IOException {
+        NestedField struct = NestedField.required(1, "code", Types.StructType.of(INNER.asRequired()));
+        create(NUMBER);
+        append(file(NUMBER)).commit();
+        replaceWith(new Schema(isStructOptional ? struct.asOptional() : struct));
+        AppendFiles withNull = append(withANull(file(of(Types.StructType.of(INNER))), INNER));
+
+        if (isStructOptional) {
+            withNull.commit();
+        } else {
+            assertThatThrownBy(withNull::commit).hasMessageContaining("the required column a has nulls");
+        }
     }
 
     @Test
@@ -199,6 +218,13 @@ class FormerTypesTest {
 
     private static Schema of(Type type) {
         return new Schema(NestedField.optional(1, "code", type));
+    }
+
+    private static DataFile withANull(DataFile file, NestedField field) {
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .copy(file)
+                .withMetrics(new Metrics(1L, null, Map.of(field.fieldId(), 1L), Map.of(field.fieldId(), 1L), null))
+                .build();
     }
 
     private void create(Schema schema) {

@@ -15,6 +15,7 @@ import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -25,9 +26,14 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses, as {@code INVALID}, a file that was written for other types than its table has now. Create-or-replace keeps a
@@ -47,7 +53,7 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
             requireSameMeaning(stored);
             if (entry.getKind() == FileKind.DATA) {
                 requirePresent(stored, schema.asStruct(), spec);
-                entry.getColumnsList().forEach(this::requireNoNull);
+                requireNoNull(entry);
             }
         } catch (IOException | RuntimeException unfit) {
             throw refusal(file, unfit);
@@ -63,7 +69,7 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
                             schema.asStruct(),
                             field -> !isData || spec.identitySourceIds().contains(field.fieldId()));
             if (isData) {
-                entry.getColumnsList().forEach(this::requireNoNull);
+                requireNoNull(entry);
             }
         } catch (RequestException ofTheStore) {
             throw ofTheStore;
@@ -79,7 +85,7 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
                 unfit);
     }
 
-    /** Readers take a local time for UTC, and any bytes for text. */
+    /** The Java reader takes a local time for UTC, bytes for text, and text or a UUID for bytes. */
     private void requireSameMeaning(GroupType group) {
         for (Type column : group.getFields()) {
             if (!column.isPrimitive()) {
@@ -95,10 +101,18 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
                 when logical instanceof TimestampLogicalTypeAnnotation time ->
                     time.isAdjustedToUTC() != wanted.shouldAdjustToUTC();
                 case Types.StringType _ -> logical == null;
+                case Types.BinaryType _, Types.FixedType _ -> isTextOrUuid(logical);
                 case null, default -> false;
             };
             checkArgument(!differs, "column %s does not read as %s", column.getName(), type);
         }
+    }
+
+    private static boolean isTextOrUuid(@Nullable LogicalTypeAnnotation logical) {
+        return logical instanceof StringLogicalTypeAnnotation
+                || logical instanceof JsonLogicalTypeAnnotation
+                || logical instanceof EnumLogicalTypeAnnotation
+                || logical instanceof UUIDLogicalTypeAnnotation;
     }
 
     private static void requirePresent(GroupType group, Types.StructType struct, PartitionSpec spec) {
@@ -118,11 +132,24 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
         }
     }
 
-    private void requireNoNull(ColumnMetrics column) {
-        NestedField field = schema.asStruct().field(column.getFieldId());
-        if (field != null) {
-            checkArgument(
-                    field.isOptional() || column.getNullCount() == 0, "the required column %s has nulls", field.name());
+    private void requireNoNull(FileEntry entry) {
+        requireNoNull(
+                schema.asStruct(),
+                entry.getColumnsList().stream()
+                        .filter(column -> column.getNullCount() != 0)
+                        .map(ColumnMetrics::getFieldId)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Inside an optional struct, a list or a map, a count of nulls includes the absent parents, and so tells nothing. */
+    private static void requireNoNull(Types.StructType struct, Set<Integer> withNulls) {
+        for (NestedField field : struct.fields()) {
+            if (field.isRequired()) {
+                checkArgument(!withNulls.contains(field.fieldId()), "the required column %s has nulls", field.name());
+                if (field.type().isStructType()) {
+                    requireNoNull(field.type().asStructType(), withNulls);
+                }
+            }
         }
     }
 }
