@@ -9,3 +9,7 @@
 **Cost.** None. A shared address has no owner, and opens as before.
 
 **Test.** `test_console.py#test_the_next_to_sign_in_sees_none_of_the_last_ones_names` and `#test_a_page_from_the_back_forward_cache_shows_nothing_after_a_sign_out`.
+
+**It came back through the search box.** Another independent tester (a model), on the clients, found that a page on which the first tenant had searched still opened for the next.
+Putting the search in the address replaced the entry's state, and so dropped its owner. It now keeps the state, as the SQL page does; no other page writes to the history.
+`test_console.py#test_the_next_to_sign_in_does_not_see_the_last_ones_search` shows it.

@@ -525,6 +525,26 @@ def test_the_next_to_sign_in_sees_none_of_the_last_ones_names(console: Browser, 
     console.until(lambda: name not in console.driver.current_url)
 
 
+def test_the_next_to_sign_in_does_not_see_the_last_ones_search(console: Browser, tenant: Tenant) -> None:
+    tenant.create_table()
+    console.press(NAMESPACE)
+    console.sees(NAMESPACE, "h1")
+    console.type("[type=search]", "layoffs")
+    console.sees("No table starts with “layoffs”")
+    console.press("Usage")
+    console.sees("Usage", "h1")
+    console.press("Sign out")
+    console.press("Operator")
+    console.type("[name=token]", tenant.cluster.admin_token)
+    console.press("Sign in")
+    console.sees("Operator", ".who")
+
+    console.script("addEventListener('hashchange', () => { window.wentBack = true; })")
+    console.driver.back()
+    console.until(lambda: console.script("return window.wentBack"))
+    console.until(lambda: "layoffs" not in console.driver.current_url)
+
+
 def test_unsaved_sql_outlasts_a_reload_and_open(console: Browser) -> None:
     console.press("SQL")
     run(console, "SELECT 1")

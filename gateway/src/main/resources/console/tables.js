@@ -37,7 +37,7 @@ export function tablesPage({ namespace, search }) {
   };
   const box = searchBox("Name starts with…", search, (prefix) => {
     if (lists.isConnected) {
-      history.replaceState(null, "", address("tables", { namespace, search: prefix || null }));
+      history.replaceState(history.state, "", address("tables", { namespace, search: prefix || null }));
       list(prefix);
     }
   });
