@@ -1,6 +1,7 @@
 # Four answers that looked right and were not
 
 **Found by** a reading of the code (by a model): three as leads, and `pin` while its missing test was written.
+An independent tester (a model), on the clients, found `pin` too, on a real cluster whose operator ended the pin. With the fix, its script sees `pin` exit with 1.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
