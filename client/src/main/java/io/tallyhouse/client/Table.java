@@ -9,6 +9,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.events.Receipt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -200,7 +201,7 @@ public final class Table {
     }
 
     public Pin pin() {
-        return pin(DEFAULT_LEASE);
+        return pinWithDefaultLease(Map.of());
     }
 
     /** Pins the head. The lease is how long the pin outlives this process, or its loss of the cluster. */
@@ -209,7 +210,7 @@ public final class Table {
     }
 
     public Pin pin(long snapshotId) {
-        return pin(snapshotId, DEFAULT_LEASE);
+        return pinWithDefaultLease(Map.of("snapshot-id", snapshotId));
     }
 
     public Pin pin(long snapshotId, Duration lease) {
@@ -248,11 +249,32 @@ public final class Table {
         adopt(Layout.of(alteration.current()));
     }
 
-    /** A resend may take a spare pin, which nobody releases. So the first lease is short, and ours is renewed at once. */
     private Pin pin(Map<String, Long> target, Duration lease) {
+        return Pin.start(rest, tenant.prefix(), takePin(target, lease), lease);
+    }
+
+    /** The cluster may allow less than the default. */
+    private Pin pinWithDefaultLease(Map<String, Long> target) {
+        JsonNode reply;
+        try {
+            reply = takePin(target, DEFAULT_LEASE);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.INVALID) {
+                throw refused;
+            }
+            // Even the first lease may be too long, and the cluster's own default never is.
+            reply = rest.send("POST", route.to("pins"), target, Resend.FREELY);
+        }
+        long seconds = Math.min(
+                DEFAULT_LEASE.toSeconds(), reply.path("max-lease-seconds").asLong(Long.MAX_VALUE));
+        return Pin.start(rest, tenant.prefix(), reply, Duration.ofSeconds(seconds));
+    }
+
+    /** A resend may take a spare pin, which nobody releases. So the first lease is short, and ours is renewed at once. */
+    private JsonNode takePin(Map<String, Long> target, Duration lease) {
         Map<String, Long> body = new HashMap<>(target);
         body.put("lease-seconds", Math.min(lease.toSeconds(), Pin.FIRST_LEASE.toSeconds()));
-        return Pin.start(rest, tenant.prefix(), rest.send("POST", route.to("pins"), body, Resend.FREELY), lease);
+        return rest.send("POST", route.to("pins"), body, Resend.FREELY);
     }
 
     /** A present or past spec. */

@@ -31,7 +31,7 @@ class LostContactTest {
              "shard": 1, "total-records": 0, "total-data-files": 0,
              "schema": {"type": "struct", "fields": []}, "partition-spec": {"spec-id": 0, "fields": []}}""");
     private static final HttpHandler PINNED = answer(200, """
-            {"pin-id": "p", "snapshot-id": 1, "storage-credentials": [{"config": {
+            {"pin-id": "p", "snapshot-id": 1, "max-lease-seconds": 15, "storage-credentials": [{"config": {
              "tallyhouse.s3-endpoints": "http://unused", "s3.access-key-id": "a", "s3.secret-access-key": "b",
              "s3.session-token": "c", "s3.session-token-expires-at-ms": 0, "s3.region": "d"}}]}""");
 
@@ -51,6 +51,20 @@ class LostContactTest {
                                     Duration.ofNanos(node.requests.get(next).atNanos()
                                             - node.requests.get(next - 1).atNanos())))
                     .anyMatch(pause -> pause.compareTo(lease.dividedBy(3)) < 0);
+        }
+    }
+
+    @Test
+    void aDefaultPinKeepsToTheLeaseThatTheClusterAllows() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(HEAD, refuse(Failure.INVALID), PINNED);
+                Tallyhouse house = connect(node);
+                Pin pin = house.tenant("t", LostContactTest::token)
+                        .table(TableIdentifier.of("n", "t"))
+                        .pin()) {
+            // With the lease of five minutes, the second renewal would come after 100 seconds.
+            await().atMost(Duration.ofSeconds(60)).until(() -> node.requests.size() >= 5);
+
+            assertThat(pin.isHeld()).isTrue();
         }
     }
 
