@@ -1,7 +1,10 @@
 package io.tallyhouse.node.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Preconditions;
 import io.tallyhouse.client.Records;
+import io.tallyhouse.client.http.Json;
 import io.tallyhouse.data.parquet.Struct;
 import io.tallyhouse.worker.ingest.rows.ExactValues;
 import io.tallyhouse.worker.ingest.text.Event;
@@ -47,7 +50,7 @@ final class RowJson {
             case List<?> list -> list.stream().map(RowJson::format).toList();
             case Map<?, ?> map -> {
                 Map<String, @Nullable Object> entries = new LinkedHashMap<>();
-                map.forEach((key, element) -> entries.put(String.valueOf(format(key)), format(element)));
+                map.forEach((key, element) -> entries.put(formatKey(key), format(element)));
                 yield entries;
             }
             case ByteBuffer bytes -> format(ByteBuffers.toByteArray(bytes));
@@ -57,6 +60,13 @@ final class RowJson {
             case Number _, Boolean _ -> value;
             default -> value.toString();
         };
+    }
+
+    private static String formatKey(Object key) {
+        Object plain = format(key);
+        return plain instanceof Map || plain instanceof List
+                ? new String(Json.write(plain), UTF_8)
+                : String.valueOf(plain);
     }
 
     private static StructLike parseStruct(Types.StructType struct, List<Event.Field> members) {
@@ -102,10 +112,13 @@ final class RowJson {
     }
 
     private static List<Event.Field> members(Value value, Kind kind) {
-        Preconditions.checkArgument(
-                value.kind() == kind, "expected an %s", kind.name().toLowerCase(Locale.ROOT));
+        // A map's key is text, which then holds the JSON.
+        Value nested = value.kind() == Kind.CELL ? JsonSyntax.parse(value.text()) : value;
+        if (nested == null || nested.kind() != kind) {
+            throw new IllegalArgumentException("expected an " + kind.name().toLowerCase(Locale.ROOT));
+        }
         List<Event.Field> members = new ArrayList<>();
-        JsonSyntax.forEachMember(value, members::add);
+        JsonSyntax.forEachMember(nested, members::add);
         return members;
     }
 }
