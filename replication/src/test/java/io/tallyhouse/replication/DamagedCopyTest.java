@@ -109,6 +109,7 @@ class DamagedCopyTest {
                         .filter(status -> status.learners().contains("c"))
                         .isPresent());
         cluster.fill("a", ALL - EARLY);
+        eventually().until(() -> cluster.node("b").commandsApplied.get() == ALL);
         if (settings.equals(TestCluster.SMALL_LOG)) {
             eventually().until(() -> cluster.node("b").logBytes() < 400_000);
         }

@@ -46,6 +46,8 @@ class UpgradeTest {
         cluster.makeLeader("a");
         cluster.node("c").stop();
         cluster.fill("a", COMMANDS);
+        // Until a follower has applied them, it has no rows to damage.
+        eventually().until(() -> cluster.node("b").commandsApplied.get() == COMMANDS);
         for (String id : NODES) {
             cluster.node(id).stop();
             makeOutdated(cluster.node(id));

@@ -1,0 +1,25 @@
+# Two tests failed now and then
+
+**Found by** a developer (a model), in a run of all tests on a machine at a load of 140 to 180. Neither was a fault of the product.
+
+## Damage that hit nothing
+
+**How it showed.** `UpgradeTest#chosenRowsThatGoBadBeforeTheirFirstCopyStopTheGroupUntilARebuild` waited a minute for a stoppage that never came.
+
+**Cause.** The test damages a follower's files of over 100 KB. It stopped that follower just after the leader had answered, when it might have applied none of the
+commands. Its files were then all small, nothing was damaged, and the group rightly went on. Of 160 runs on six cores, the two that failed were the two with no large file.
+
+**Wrong guesses.** That the others had copied the damaged rows before the check reached them, and that RocksDB's compaction at the opening had met the damage first.
+
+**Fix.** The set-up waits until the follower has applied every command. `DamagedCopyTest` had the same gap, and now waits too. No check or limit changed.
+
+## A scrape between two gauges
+
+**How it showed.** `ExpiryBacklogIT` read that 1 snapshot of 2 million was left, just after it had shortened the retention, at a pace that needs 400 s.
+
+**Cause.** The figure is the sum of the retained and the expired snapshots. A scrape reads one gauge after the other, and a new survey can arrive between them: it then
+sees none expired and one retained. This is from reading the code; the race was seen once, and not repeated.
+
+**Fix.** That wait passes over a reading of 1. If expiry really ended so soon, the wait would time out, so the test is as strict.
+
+**Cost.** None.
