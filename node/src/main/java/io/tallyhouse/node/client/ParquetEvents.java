@@ -147,13 +147,20 @@ final class ParquetEvents implements Closeable {
             Value value = field.value();
             try {
                 event.add(
-                        field.name(),
-                        value != null && jsonColumns.contains(field.name()) ? JsonSyntax.parse(value.text()) : value);
+                        field.name(), value != null && jsonColumns.contains(field.name()) ? json(value.text()) : value);
             } catch (IllegalArgumentException notJson) {
                 throw read.refusal(field.name(), "its column holds JSON, and " + notJson.getMessage());
             }
         }
         return event;
+    }
+
+    private static Value json(String text) {
+        Value value = JsonSyntax.parse(text);
+        if (value == null) {
+            throw new IllegalArgumentException("an event cannot tell JSON's null from no value; post the file whole");
+        }
+        return value;
     }
 
     @Nullable

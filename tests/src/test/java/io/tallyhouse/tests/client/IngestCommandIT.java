@@ -208,6 +208,7 @@ class IngestCommandIT {
 
         ingest(duck("SELECT '1234' AS b"), "--skip=0").failsWith(1, "holds string in the file");
         ingest(duck("SELECT ['red'::BLOB] AS l"), "--skip=0").failsWith(1, "holds binary in the file");
+        ingest(duck("SELECT 'null'::JSON AS j"), "--skip=0").failsWith(1, "JSON's null");
         ingest(duck("SELECT '{\"plan\":\"pro\"}'::JSON AS j, pow(2, 62) AS n"), "--skip=0")
                 .lines();
 
