@@ -19,7 +19,8 @@ that is at fault, or a kept 413 would have failed the whole batch. A post with `
 ## What stays open
 A 404 for the table itself is not kept. If a table is renamed, a resend gets 404, and the table gets its name back, a stalled copy can still land.
 The name is not part of a fingerprint, so keeping that refusal as the others are kept would also shut out a sender that follows the rename with the same key.
-It needs a refusal that is kept by name, and a second read for each key. That was not tried. The manual says which refusals are final.
+A refusal kept by name would avoid that, but a client in doubt takes no 404 for settled, so it could never get an answer once the name was back.
+That was judged worse, from the code, and not built. The manual says which refusals are final.
 
 ## The cost
 One log entry and one row for each such refusal of a keyed request. The same bytes then need a new key.

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
@@ -225,6 +226,31 @@ class RefusalsTest extends GatewayTestBase {
             tenant.caller.post(path + "/events?create=true", "{'id':1}").refused(429, "the store is full");
 
             tenant.caller.get(path + "/head").refused(404, "does not exist");
+        }
+    }
+
+    @Test
+    void aCreatingPostWhoseNameKeepsChangingHandsIsRefusedOnlyForNow() {
+        AtomicReference<TestTenant> owner = new AtomicReference<>();
+        String path = "/v1/acme/namespaces/ns/tables/t";
+        EventSink overtaken = new EventSink() {
+            @Override
+            public Receipt append(TableRef to, EventPost post) {
+                owner.get().caller.delete(path);
+                throw Failure.NO_SUCH_TABLE.because("Table does not exist");
+            }
+
+            @Override
+            public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
+                owner.get().table("t");
+                return Definitions.first(new Schema(), PartitionSpec.unpartitioned(), SortOrder.unsorted(), Map.of());
+            }
+        };
+        try (TestGateway ingesting = new TestGateway(
+                Map.of(), (backend, _) -> List.of(new EventRoutes(backend, overtaken, Duration.ofHours(1))))) {
+            owner.set(ingesting.tenant("acme"));
+
+            owner.get().caller.post(path + "/events?create=true", "{'id':1}").refused(429, "kept");
         }
     }
 

@@ -22,6 +22,8 @@ class FinalAnswersIT {
     private static final TableIdentifier OTHER_NAME = TableIdentifier.of("app", "u");
     private static final String CREATING = "/events?create=true&partition-by=none";
     private static final String EVENT = "{'id':1,'name':'one'}";
+    private static final String VIEW_VERSION =
+            "{'version-id':%d,'timestamp-ms':1,'schema-id':0,'summary':{},'default-namespace':['app'],'representations':[{'type':'sql','dialect':'duckdb','sql':'SELECT %1$d'}]}";
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(1);
@@ -59,22 +61,32 @@ class FinalAnswersIT {
     @Test
     void aViewsReplacementThatWasRefusedStaysSoOnceItCouldLand() throws Exception {
         Events.create(tenant, "t");
-        String version =
-                "{'version-id':%d,'timestamp-ms':1,'schema-id':0,'summary':{},'default-namespace':['app'],'representations':[{'type':'sql','dialect':'duckdb','sql':'SELECT %1$d'}]}";
         assertLands(postTo(
                 "views",
                 "create",
                 "{'name':'v','schema':{'type':'struct','schema-id':0,'fields':[]},'properties':{},'view-version':%s}"
-                        .formatted(version.formatted(1))));
+                        .formatted(VIEW_VERSION.formatted(1))));
         String replace = "{'updates':[{'action':'set-current-view-version','view-version-id':2}]}";
         assertRefused(postTo("views/v", "k", replace), 400, "unknown version");
         assertLands(postTo(
                 "views/v",
                 "add",
-                "{'updates':[{'action':'add-view-version','view-version':%s}]}".formatted(version.formatted(2))));
+                "{'updates':[{'action':'add-view-version','view-version':%s}]}".formatted(VIEW_VERSION.formatted(2))));
 
         assertRefused(postTo("views/v", "k", replace), 400, "use a new key");
         assertLands(postTo("views/v", "new", replace));
+    }
+
+    @Test
+    void aCreatingPostIsToldThatAViewHasItsName() throws Exception {
+        Events.create(tenant, "other");
+        assertLands(postTo(
+                "views",
+                "create",
+                "{'name':'t','schema':{'type':'struct','schema-id':0,'fields':[]},'properties':{},'view-version':%s}"
+                        .formatted(VIEW_VERSION.formatted(1))));
+
+        assertRefused(post(CREATING, "k", EVENT), 404, "a view has this name");
     }
 
     @Test

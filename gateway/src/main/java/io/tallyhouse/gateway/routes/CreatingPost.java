@@ -37,7 +37,7 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
             if (binding.isEmpty()) {
                 receipt = append().or(() -> create(binding));
             } else if (hasMetTable(binding.get())) {
-                return append().orElseThrow(this::tableIsGone);
+                return append().orElseThrow(() -> takenByView().orElseGet(this::tableIsGone));
             } else {
                 receipt = create(binding);
             }
@@ -45,7 +45,9 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
                 return receipt.get();
             }
         }
-        throw Names.Kind.TABLE.missing(request.tableName());
+        // Not a final refusal, since a copy of this post may be what won the last race.
+        throw takenByView()
+                .orElseGet(() -> Failure.UNAVAILABLE.because("other requests kept taking the table's name first"));
     }
 
     private boolean hasMetTable(RequestKey binding) {
@@ -99,6 +101,11 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
         } finally {
             pass.finish(outcome, 0);
         }
+    }
+
+    private Optional<RequestException> takenByView() {
+        return names().find(request.tenant(), Names.Kind.VIEW, request.tableName())
+                .map(_ -> Failure.NO_SUCH_TABLE.because("a view has this name, and a view takes no events"));
     }
 
     /** Not a 400 or 409, which would say that no copy has landed. */
