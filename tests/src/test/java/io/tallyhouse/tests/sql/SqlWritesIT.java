@@ -185,6 +185,10 @@ class SqlWritesIT extends SqlTest {
 
         run("CREATE OR REPLACE TABLE t (z INTEGER[] NOT NULL)");
         assertRows("SELECT count(z) FROM t", "0");
+        assertThat(table("t").snapshots().map(snapshot -> snapshot.summary().get("tallyhouse.query-id")))
+                .hasSizeGreaterThanOrEqualTo(4)
+                .doesNotContainNull()
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import io.tallyhouse.query.engine.write.NewTable;
 import io.tallyhouse.query.engine.write.Redefinition;
+import io.tallyhouse.query.engine.write.TableWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,8 @@ final class CreateTable {
     private static Change.Builder create(Session session, TableIdentifier name, NewTable wanted, String query) {
         Redefinition staged = Redefinition.stage(session.tenant(), name, wanted);
         session.load(query);
-        return staged.commit(session.writer().write(query, staged.destination()), false);
+        TableWriter writer = session.writer();
+        return staged.commit(writer.write(query, staged.destination()), false, writer.queryId());
     }
 
     private static Plan replace(Session session, PinnedTable table, NewTable wanted, Optional<String> query) {

@@ -106,10 +106,11 @@ public final class Redefinition {
      *
      * @param onlyOverBase whether a commit that lands first makes this one fail. If not, its rows are replaced too
      */
-    public Change.Builder commit(List<DataFile> files, boolean onlyOverBase) {
+    public Change.Builder commit(List<DataFile> files, boolean onlyOverBase, UUID queryId) {
         AppendFiles append = draft.table().newFastAppend();
         files.forEach(append::appendFile);
         append.set(Summaries.DISCARDS_LATER_ROWS, Boolean.toString(!onlyOverBase))
+                .set(TableWriter.QUERY_ID, queryId.toString())
                 .commit();
         upload(draft.current().currentSnapshot());
         List<MetadataUpdate> updates = new ArrayList<>(draft.current().changes());

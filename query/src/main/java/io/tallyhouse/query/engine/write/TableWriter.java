@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Uploads a query's rows as files, and proposes the commit that would add them. A query gives all columns, in order. */
 public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId) {
+    /** The key in a snapshot's summary that names the statement which made it. */
+    static final String QUERY_ID = "tallyhouse.query-id";
+
     private static final int MAX_REMOVED_FILES = 100_000;
 
     public static void requireRemovable(long files) {
@@ -87,7 +90,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                     || (readsItself && !now.replaces(table))) {
                 throw Failure.CONFLICT.because(table.name() + " changed while its replacement was being made");
             }
-            return now.commit(files, readsItself).build();
+            return now.commit(files, readsItself, queryId).build();
         };
     }
 
@@ -120,8 +123,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         PartitionSpec spec = table.spec();
         return Changes.post(
                         tenant.route(table.name()).to("commits"),
-                        commit.withSummary(Map.of("tallyhouse.query-id", queryId.toString()))
-                                .toJson(table.uuid(), _ -> spec))
+                        commit.withSummary(Map.of(QUERY_ID, queryId.toString())).toJson(table.uuid(), _ -> spec))
                 .setStoredBody(Destination.of(table).forLargeBody())
                 .setRows(rows)
                 .build();
