@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.WriterPause;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -71,5 +73,18 @@ class BusyRestoreTest {
 
         table.memory.advance(Duration.ofSeconds(2));
         assertThat(table.append(file)).isEqualTo(1);
+    }
+
+    @Test
+    void commitsResumeWithinTwoSecondsOfTheDeathOfASlowRestore() throws InterruptedException {
+        WriterPause neverClosed =
+                new WriterPause(duration -> table.catalog.commits().pauseWriters(table.id, duration));
+        assertThat(neverClosed.beforeAttempt()).isEmpty();
+        assertThat(neverClosed.beforeAttempt()).isEmpty();
+        Thread.sleep(700);
+        assertThat(neverClosed.beforeAttempt()).isPresent();
+
+        table.memory.advance(Duration.ofSeconds(2));
+        KnownBug.stillFails("being restored", () -> table.append(table.data("a")));
     }
 }
