@@ -12,6 +12,7 @@ import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.TableLayout;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -48,7 +49,9 @@ final class DefinitionEdit {
                 ? TableMetadata.buildFromEmpty().setLocation(base.location())
                 : TableMetadata.buildFrom(base);
         request.updates(AddSchema.class).forEach(added -> DefinitionLimits.check(added.schema()));
-        request.updates().stream().filter(DefinitionEdit::makes).forEach(update -> update.applyTo(builder));
+        List<MetadataUpdate> updates =
+                request.createsTable() ? request.updates() : LastAdded.resolved(request.updates(), base);
+        updates.stream().filter(DefinitionEdit::makes).forEach(update -> update.applyTo(builder));
         next = builder.build();
         DefinitionLimits.check(next);
         DefinitionLimits.checkPartitionIds(base, next);
