@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
@@ -17,16 +18,22 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddPartitionSpec;
 import org.apache.iceberg.MetadataUpdate.AddSchema;
+import org.apache.iceberg.MetadataUpdate.AddSortOrder;
 import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
 import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
+import org.apache.iceberg.MetadataUpdate.SetDefaultPartitionSpec;
+import org.apache.iceberg.MetadataUpdate.SetDefaultSortOrder;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EvolutionTest {
     private final Lake lake = new Lake();
@@ -138,6 +145,72 @@ class EvolutionTest {
 
         assertThat(engine.specs()).containsOnlyKeys(1);
         assertThat(Lake.paths(engine.newScan())).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "large append", "restore"})
+    void aRemovedSpecIsListedAgainWithItsFiles(String way) {
+        DataFile old = lake.append(table, 1);
+        List<DataFile> late = Stream.generate(() -> lake.dataFile(table, 2))
+                .limit(way.equals("large append") ? 600 : 1)
+                .toList();
+        engine.refresh();
+        engine.updateSpec().addField(Expressions.bucket("id", 3)).commit();
+        engine.updateProperties()
+                .set("history.expire.max-snapshots-to-keep", "7")
+                .commit();
+        engine.newDelete().deleteFile(old).commit();
+        DataFile kept = lake.append(table, 3);
+        EngineOperations.of(engine).send(List.of(), List.of(new RemovePartitionSpecs(Set.of(0))));
+        assertThat(lake.engine(table).specs()).containsOnlyKeys(1);
+
+        List<DataFile> expected = new ArrayList<>();
+        if (way.equals("restore")) {
+            lake.catalog.commits().restore(table, 1, List.of());
+            expected.add(old);
+        } else {
+            lake.commit(table, Operation.APPEND, late, List.of());
+            expected.add(kept);
+            expected.addAll(late);
+        }
+
+        engine.refresh();
+        assertThat(engine.specs()).containsOnlyKeys(0, 1);
+        assertThat(engine.spec().specId()).isEqualTo(1);
+        assertThat(Lake.paths(engine.newScan()))
+                .containsExactlyInAnyOrderElementsOf(Lists.transform(expected, DataFile::location));
+        for (int id = 0; id < 10; id++) {
+            lake.append(table, id);
+        }
+        lake.collectAfter(Duration.ofDays(2), table);
+        assertThat(lake.engine(table).snapshots()).as("retention is as it was").hasSize(7);
+    }
+
+    @Test
+    void thePartThatWasAddedLastMayBeOneThatTheTableHas() {
+        Schema schema = engine.schema();
+        PartitionSpec spec = engine.spec();
+        engine.replaceSortOrder().asc(Expressions.truncate("name", 2)).commit();
+        SortOrder order = engine.sortOrder();
+        engine.replaceSortOrder().desc("id").commit();
+        engine.updateSpec().removeField("day").commit();
+        engine.updateSchema().renameColumn("name", "title").commit();
+
+        EngineOperations.of(engine)
+                .send(
+                        List.of(),
+                        List.of(
+                                new AddSchema(schema),
+                                new SetCurrentSchema(-1),
+                                new AddPartitionSpec(spec),
+                                new SetDefaultPartitionSpec(-1),
+                                new AddSortOrder(order),
+                                new SetDefaultSortOrder(-1)));
+
+        Table after = lake.engine(table);
+        assertThat(after.schema().sameSchema(schema)).isTrue();
+        assertThat(after.spec()).isEqualTo(spec);
+        assertThat(after.sortOrder().orderId()).isEqualTo(order.orderId());
     }
 
     private void assertRefused(int withoutId, NestedField with, String cause) {

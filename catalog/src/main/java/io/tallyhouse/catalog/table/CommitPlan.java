@@ -144,6 +144,9 @@ final class CommitPlan {
             if (additions.put(file.getPath(), addition) != null) {
                 throw Failure.INVALID.because("file '%s' is added twice".formatted(file.getPath()));
             }
+            if (!header.getAddedSpecsList().contains(file.getSpecId())) {
+                header.addAddedSpecs(file.getSpecId());
+            }
             if (file.getKind() == FileKind.DATA
                     && !header.getAddedDataSpecsList().contains(file.getSpecId())) {
                 header.addAddedDataSpecs(file.getSpecId());

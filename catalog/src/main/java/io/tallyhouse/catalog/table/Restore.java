@@ -79,7 +79,7 @@ final class Restore {
             throw Failure.CONFLICT.because("the table's files changed while the restore listed them");
         }
         CommitHeader.Builder header = new CommitPlan(commit(table, keys, pinned.getSnapshot(), now, files))
-                .header(0).toBuilder().setRestore(true);
+                .header(0).toBuilder().setRestore(true).addAllAddedSpecs(files.specIds());
         TableCommand.Land land = stage.finish(TableCommand.Land.newBuilder().setHeader(header), parts.last());
         return shards.execute(ShardClient.command(ShardClient.target(table)).setLand(land))
                 .getResult();

@@ -6,10 +6,13 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +84,24 @@ final class DefinitionVersions {
         table.row.setRetention(retention).setCompactionDisabled(options.getCompactionDisabled());
     }
 
+    /** Engines cannot read a file whose spec a load does not list, and a cleanup may have removed it from the list. */
+    static void listSpecs(TableEdit table, List<Integer> used) {
+        if (used.stream().allMatch(id -> id == table.head().getSpecId())) {
+            return;
+        }
+        Definition present = table.definition();
+        Set<Integer> specIds = new TreeSet<>(present.getSpecIdsList());
+        if (specIds.addAll(used)) {
+            Definition.Builder next = present.toBuilder().clearSpecIds().addAllSpecIds(specIds);
+            next.getViewBuilder().clearEarlier().addAllEarlier(Definitions.versionsThrough(present));
+            TableOptions same = TableOptions.newBuilder()
+                    .setRetention(table.row.getRetention())
+                    .setCompactionDisabled(table.row.getCompactionDisabled())
+                    .build();
+            write(table, DefinitionChange.newBuilder().setNext(next).build(), same);
+        }
+    }
+
     /** A time by which every hold that is taken now has ended. */
     static long afterHolds(TableView table) {
         return table.now.logTimeMs() + table.policy.getHoldMs() * 9 / 8;
@@ -109,11 +130,18 @@ final class DefinitionVersions {
         List<DefinitionPart> parts = new ArrayList<>();
         parts.add(table.require(
                 partKey(table, DefinitionPart.Kind.SCHEMA, table.head().getSchemaId()), DefinitionPart.parser()));
-        for (Row spec :
-                table.take(table.key(RowKind.PART).addByte(DefinitionPart.Kind.SPEC_VALUE), Integer.MAX_VALUE)) {
+        for (Row spec : specRows(table, Integer.MAX_VALUE)) {
             parts.add(Messages.parse(DefinitionPart.parser(), spec.value()));
         }
         return parts;
+    }
+
+    static boolean hasHadSeveralSpecs(TableView table) {
+        return specRows(table, 2).size() > 1;
+    }
+
+    private static List<Row> specRows(TableView table, int limit) {
+        return table.take(table.key(RowKind.PART).addByte(DefinitionPart.Kind.SPEC_VALUE), limit);
     }
 
     /** New tags come first, so that a snapshot whose tag is only renamed is never released. */

@@ -235,6 +235,7 @@ final class Landing {
             DefinitionVersions.write(table, commit.getDefinitionChange(), header.getOptions());
             columns.keepOnly(header.getOptions().getMeasuredColumnsList());
         }
+        DefinitionVersions.listSpecs(table, header.getAddedSpecsList());
         columns.store(table);
         if (added.isEmpty()) {
             RequestKeys.rememberAlone(table, commit.getKeysList());
