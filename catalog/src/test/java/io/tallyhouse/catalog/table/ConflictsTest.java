@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +85,46 @@ final class ConflictsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "0, false"})
+    void aDeleteByKeyLosesToARestoreThatMovedRowsToAnotherSpec(int specId, boolean byPosition) {
+        table.append(table.data("a"));
+        if (specId != 0) {
+            addSpec(specId);
+        }
+        FileEntry moved = table.data("moved").toBuilder().setSpecId(specId).build();
+        long read = table.commitAfterReading(
+                1,
+                byPosition
+                        ? draft(Operation.OVERWRITE, List.of(moved, table.positionDeletes("former", 1, "a")))
+                        : draft(Operation.OVERWRITE, List.of(moved), "a"));
+        FileEntry deletes =
+                table.equalityDeletes("e", 1).toBuilder().setSpecId(specId).build();
+        long restored = table.catalog.commits().restore(table.ref, 1, List.of()).getSnapshotId();
+        Runnable delete = () -> table.commitAfterReading(read, draft(Operation.DELETE, List.of(deletes)));
+
+        if (specId == 0) {
+            delete.run();
+        } else {
+            assertRefused(Failure.CONFLICT, "another partition spec", delete);
+            table.commitAfterReading(restored, draft(Operation.DELETE, List.of(table.equalityDeletes("e", 1))));
+        }
+        assertThat(table.paths(4)).containsExactlyInAnyOrder("a", "e");
+    }
+
+    @Test
+    void aDeleteOfAWholeFileLosesToARestoreOfItsRows() {
+        table.append(table.data("a"));
+        long read = table.commitAfterReading(1, draft(Operation.DELETE, List.of(table.positionDeletes("p", 1, "a"))));
+        table.catalog.commits().restore(table.ref, 1, List.of());
+        SnapshotDraft.Builder delete = draft(Operation.DELETE, List.of(), "a");
+
+        assertRefused(Failure.CONFLICT, "brought back", () -> table.commitAfterReading(read, delete));
+        assertThat(table.memory.byEarlierRules(() -> table.commitAfterReading(read, delete)))
+                .as("a command that an earlier release logged keeps its outcome")
+                .isEqualTo(4);
+    }
+
     @Test
     void aReservationWaitsForAReplaceThatHasBegunToLand() {
         List<FileEntry> files =
@@ -130,6 +175,19 @@ final class ConflictsTest {
         brief.redefine(next -> next.setRedefinedAfterSnapshot(1));
 
         assertThat(overlaps(brief, 1)).isTrue();
+    }
+
+    private void addSpec(int specId) {
+        Definition present = table.catalog.tables().describe(table.ref).getDefinition();
+        PartitionSpec spec = PartitionSpec.builderFor(EventsTable.SCHEMA)
+                .withSpecId(specId)
+                .identity("day", "date")
+                .build();
+        table.commit(Commit.newBuilder()
+                .setDefinitionVersion(present.getVersion())
+                .setDefinitionChange(DefinitionChange.newBuilder()
+                        .setNext(present.toBuilder().addSpecIds(specId))
+                        .addAddedParts(Definitions.part(spec))));
     }
 
     private static boolean overlaps(EventsTable table, long after) {

@@ -113,7 +113,9 @@ final class TableModel {
                 .toList();
         boolean carriesRows =
                 !rewritten.isEmpty() && draft.getAddList().stream().anyMatch(TableModel::isData);
-        if ((replace || carriesRows) && undeletes.higher(read) != null) {
+        boolean removesData =
+                draft.getRemoveList().stream().map(files(read)::get).anyMatch(TableModel::isData);
+        if ((replace || carriesRows || removesData) && undeletes.higher(read) != null) {
             return true;
         }
         return carriesRows

@@ -40,6 +40,7 @@ final class FileConflicts {
     /** The same partitions, of which any file may have had rows carried into new files. */
     private final Set<PartitionId> whollyRewritten = new HashSet<>();
 
+    private boolean removesData;
     private int laterChanges;
 
     FileConflicts(TableView table, CommitHeader header) {
@@ -71,8 +72,8 @@ final class FileConflicts {
         if (file.getKind() == FileKind.EQUALITY_DELETES
                 && !file.getPartition().isEmpty()
                 && Upgrades.isNewCommand(table)
-                && Math.max(table.row.getLastMove(), Upgrades.lastEarlierSnapshot(table)) > readSnapshot) {
-            throw conflict("rows that it deletes may have been rewritten into another partition spec");
+                && rowsMayHaveMoved()) {
+            throw conflict("rows that it deletes may have moved to another partition spec");
         }
         if (file.getKind() == FileKind.POSITION_DELETES
                 && file.getReferencedPath().isEmpty()) {
@@ -86,6 +87,12 @@ final class FileConflicts {
         }
     }
 
+    /** A restore undoes a move by reviving the rows' former file, or only by removing the deletes that hid them there. */
+    private boolean rowsMayHaveMoved() {
+        return Math.max(table.row.getLastMove(), Upgrades.lastEarlierSnapshot(table)) > readSnapshot
+                || (table.row.getLastUndelete() > readSnapshot && DefinitionVersions.hasHadSeveralSpecs(table));
+    }
+
     /** @param live the head's file at that path, if it has one */
     FileEntry checkRemoval(String path, @Nullable FileEntry live) {
         FileEntry file = requireLive(path, live, "remove");
@@ -93,6 +100,7 @@ final class FileConflicts {
             throw Failure.CONFLICT.because("cannot replace '%s': a running write has reserved it".formatted(path));
         }
         if (file.getKind() == FileKind.DATA) {
+            removesData = true;
             noteRewritten(file);
         }
         return file;
@@ -118,7 +126,7 @@ final class FileConflicts {
         }
         if (commit.getSnapshotsCount() == 1
                 && table.row.getLastUndelete() > readSnapshot
-                && (isReplace() || carriesRows())) {
+                && (isReplace() || carriesRows() || (removesData && Upgrades.isNewCommand(table)))) {
             throw conflict("deleted rows were brought back");
         }
         if (carriesRows()) {
