@@ -132,6 +132,18 @@ class AncestryTest {
     }
 
     @Test
+    void aRewriteThatWritesNoFileCannotLandOnARestoredOne() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        RewriteFiles rewrite =
+                lake.engine(table).newRewrite().validateFromSnapshot(2).deleteFile(file);
+        lake.commit(table, Operation.REPLACE, List.of(), List.of(file, deletes));
+        restore(1);
+
+        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(rewrite::commit));
+    }
+
+    @Test
     void anUpdateUnderSnapshotIsolationCannotLandOnAFileThatWasCompactedAndThenRestored() {
         DataFile file = lake.append(table, 0);
         DeleteFile deletes = deleteFrom(file);
@@ -195,16 +207,20 @@ class AncestryTest {
     void aDeleteThatCopiedAnEarlierOneCannotLandAfterThatWasTakenBack() {
         DataFile file = lake.append(table, 0);
         DeleteFile earlier = deleteFrom(file);
-        RowDelta delete = lake.engine(table)
-                .newRowDelta()
-                .validateFromSnapshot(2)
-                .conflictDetectionFilter(Expressions.equal("id", 0))
-                .validateDataFilesExist(List.of(file.location()))
-                .removeDeletes(earlier)
-                .addDeletes(deletesOf(file, "file"));
+        RowDelta delete = deleteThatCopies(earlier, file);
         restore(1);
 
         assertThatThrownBy(delete::commit).hasMessageContaining("missing data files");
+    }
+
+    @Test
+    void norAfterACommitThatIsCalledADeleteTookItBack() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile earlier = deleteFrom(file);
+        RowDelta delete = deleteThatCopies(earlier, file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(earlier));
+
+        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(delete::commit));
     }
 
     @Test
@@ -418,6 +434,16 @@ class AncestryTest {
                     default -> deletes.ofEqualityDeletes(1);
                 })
                 .build();
+    }
+
+    private RowDelta deleteThatCopies(DeleteFile earlier, DataFile file) {
+        return lake.engine(table)
+                .newRowDelta()
+                .validateFromSnapshot(2)
+                .conflictDetectionFilter(Expressions.equal("id", 0))
+                .validateDataFilesExist(List.of(file.location()))
+                .removeDeletes(earlier)
+                .addDeletes(deletesOf(file, "file"));
     }
 
     private OverwriteFiles updateOf(DataFile file) {

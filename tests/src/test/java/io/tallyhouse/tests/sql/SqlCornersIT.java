@@ -5,6 +5,7 @@ import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -109,5 +110,15 @@ class SqlCornersIT extends SqlTest {
                 UNSUPPORTED,
                 "position",
                 "MERGE INTO t USING (SELECT 1 AS n) ON #1 = #2 WHEN NOT MATCHED BY SOURCE THEN DELETE");
+    }
+
+    @Test
+    void aBareUsingColumnIsTheTargetsInAMergeThatReachesUnmatchedRowsAndInsertsNone() {
+        both("CREATE TABLE t AS SELECT range AS id, '' AS s FROM range(2)");
+        both("""
+                MERGE INTO t USING (SELECT 1.0 AS id) x USING (id) WHEN MATCHED THEN UPDATE SET s = id
+                WHEN NOT MATCHED BY SOURCE THEN DELETE""");
+
+        KnownBug.stillFails("1|1.0", () -> assertSameAsPlain("FROM t"));
     }
 }
