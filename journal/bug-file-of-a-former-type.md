@@ -30,6 +30,7 @@ A later independent tester (a model), on the clients, tried 196 pairs of types a
 The Java reader takes any bytes for `binary`, and the check had added only the other direction. It now refuses text, JSON, enums and UUIDs for `binary` and `fixed`, as it already did in Avro and ORC files.
 The same tester read in the code that nulls were looked for only in top-level columns. They are now also looked for inside required structs. Inside an optional struct, a list or a map, a count of nulls includes the absent parents,
 so it cannot tell a good file from a bad one. That, and a file committed without counts, would take a read of the rows, which a commit does not do. Refusing every file that stores such a field as optional would stop honest writers, such as DuckDB.
+So this part is open, and `FormerTypesTest#soIsOneWithANullThatNoCountShows` is expected to fail.
 
 The Java client, and so `tallyhouse read`, was said to fail on ORC. It does refuse such a file, but said only "Format model is not registered". It now names the library that it lacks and the ways round it,
 as `DeletesContractIT#itRefusesAnOrcFileAndSaysWhatItLacks` shows.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -17,6 +18,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +44,17 @@ import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -149,6 +157,23 @@ class FormerTypesTest {
         } else {
             assertThatThrownBy(withNull::commit).hasMessageContaining("the required column a has nulls");
         }
+    }
+
+    @Test
+    void soIsOneWithANullThatNoCountShows(@TempDir Path folder) throws IOException {
+        create(TEXT);
+        append(file(TEXT)).commit();
+        replaceWith(new Schema(NestedField.required(1, "code", Types.IntegerType.get())));
+        MessageType optional = ParquetSchemaUtil.convert(NUMBER, "t");
+        Path file = folder.resolve("null.parquet");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(optional)
+                .build()) {
+            writer.write(new SimpleGroup(optional));
+        }
+        AppendFiles uncounted = append(upload(Files.readAllBytes(file), ".parquet"));
+
+        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(uncounted::commit));
     }
 
     @Test
