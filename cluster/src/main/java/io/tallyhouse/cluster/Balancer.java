@@ -57,7 +57,11 @@ final class Balancer {
         forEachGroup(group -> evict(group, conditions::isDead));
         forEachGroup(this::grow);
         forEachGroup(group -> evict(group, node -> !node(node).isActive()));
-        if (!throttled && conditions.areCalm(List.copyOf(nodes.values()))) {
+        // Evening out is what gives a full node room, so it does not wait for one.
+        List<ClusterNode> withRoom = nodes.values().stream()
+                .filter(node -> !conditions.isFull(node.id()))
+                .toList();
+        if (!throttled && conditions.areCalm(withRoom)) {
             forEachGroup(this::improve);
         }
         return groups;
@@ -90,10 +94,14 @@ final class Balancer {
         }
     }
 
+    /** A full member is the one to go, since a move waits until those that stay have everything. */
     private void improve(int group) {
-        List<String> heaviestFirst = groups.get(group).members().stream()
-                .sorted(Comparator.comparingDouble(loads::of).reversed())
-                .toList();
+        List<String> members = groups.get(group).members();
+        List<String> full = members.stream().filter(conditions::isFull).toList();
+        List<String> heaviestFirst = (full.isEmpty() ? members : full)
+                .stream()
+                        .sorted(Comparator.comparingDouble(loads::of).reversed())
+                        .toList();
         for (String leaver : heaviestFirst) {
             if (!groups.get(group).isMoving()) {
                 successor(group, leaver)

@@ -39,6 +39,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
     private final CommandRates rates = new CommandRates();
     private final String self;
     private final MapKeeper keeper;
+    private final ClusterMap mapAtStart;
     private final Root root;
     private final Reconciler reconciler;
     private final Conditions conditions;
@@ -54,6 +55,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
             Settings settings) {
         this.self = transport.self();
         this.keeper = keeper;
+        this.mapAtStart = keeper.map();
         this.root = new Root(groups, keeper, new Gossip(transport, keeper, liveness, threads));
         this.reconciler = new Reconciler(
                 self,
@@ -107,6 +109,16 @@ public final class ClusterService implements Cluster, AutoCloseable {
     @Override
     public void watch(Consumer<ClusterMap> listener) {
         keeper.watch(listener);
+    }
+
+    /** What this node's disk had before it heard from any other. */
+    public ClusterMap mapAtStart() {
+        return mapAtStart;
+    }
+
+    /** Whether this node's disk fails or hangs on a newer map, so that it acts on an old one. */
+    public boolean cannotSaveMap() {
+        return keeper.cannotSave();
     }
 
     /** Asks the root group, and so fails while that is down. */
@@ -201,6 +213,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere()));
         parts.ifPresent(local -> heartbeat
                 .setFit(local.isFit())
+                .setFull(local.isFull())
                 .setWork(local.work())
                 .putAllCompletePlacementGroups(local.completePlacementGroups())
                 .addAllAwaitedHolders(local.awaitedHolders())

@@ -32,6 +32,10 @@ record Conditions(Liveness liveness, Duration replaceAfter) {
         return node.isActive() && liveness.of(node.id()).getFit();
     }
 
+    boolean isFull(String node) {
+        return liveness.of(node).getFull();
+    }
+
     /** Evening out is optional, so it waits while a node is in trouble from which it may recover. */
     boolean areCalm(List<ClusterNode> nodes) {
         return nodes.stream().allMatch(node -> !node.isActive() || canTakeMore(node) || isDead(node.id()));

@@ -12,6 +12,9 @@ public interface LocalParts {
     /** Whether the node has caught up and has room, so that more can be moved to it. */
     boolean isFit();
 
+    /** Whether the node lacks room, which moving groups off it would give it. */
+    boolean isFull();
+
     /** How many queries a drain must still wait for. */
     int work();
 

@@ -1,10 +1,13 @@
 package io.tallyhouse.cluster;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** This node's copy of the map. A version is on disk before anything acts on it. */
 final class MapKeeper implements Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(MapKeeper.class);
+    private static final Duration LONGEST_SAVE = Duration.ofSeconds(2);
 
     private record Copy(Topology topology, ClusterMap map) {
         Copy(Topology topology) {
@@ -24,6 +28,7 @@ final class MapKeeper implements Cluster {
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
     private volatile Copy copy;
     private volatile boolean seeking;
+    private volatile Optional<Stopwatch> unsaved = Optional.empty();
 
     MapKeeper(ClusterHome home) throws IOException {
         this.home = home;
@@ -45,6 +50,12 @@ final class MapKeeper implements Cluster {
     public synchronized void watch(Consumer<ClusterMap> listener) {
         listeners.add(listener);
         listener.accept(map());
+    }
+
+    /** A save that fails is tried again at each heartbeat, and one that hangs holds the lock. */
+    boolean cannotSave() {
+        return unsaved.filter(since -> since.elapsed().compareTo(LONGEST_SAVE) > 0)
+                .isPresent();
     }
 
     boolean belongsToACluster() {
@@ -75,9 +86,11 @@ final class MapKeeper implements Cluster {
         if (offered.version() > topology().version()
                 && (offered.identity().isKnown() || !belongsToACluster())
                 && (!awaitsIdentity() || offered.accountsForNodesOf(topology()))) {
+            unsaved = unsaved.or(() -> Optional.of(Stopwatch.createStarted()));
             try {
                 enterClusterOf(offered);
                 file.write(offered);
+                unsaved = Optional.empty();
             } catch (IOException problem) {
                 throw Failure.UNAVAILABLE.because("cannot save the cluster map: " + problem.getMessage(), problem);
             }

@@ -15,6 +15,11 @@ final class FitParts implements LocalParts {
     }
 
     @Override
+    public boolean isFull() {
+        return false;
+    }
+
+    @Override
     public int work() {
         return 0;
     }

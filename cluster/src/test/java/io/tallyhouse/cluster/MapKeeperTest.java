@@ -1,10 +1,13 @@
 package io.tallyhouse.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,17 @@ class MapKeeperTest {
 
         assertThat(home.cluster()).isEmpty();
         assertThat(keeper.map().nodes()).hasSize(3);
+    }
+
+    @Test
+    void itSaysSoForAsLongAsItCannotSaveANewerMap() throws IOException {
+        Path obstacle = Files.createFile(home.directory().resolve("entered"));
+        assertThatThrownBy(() -> keeper.adopt(secondMap(3, "own"))).hasMessageContaining("cannot save");
+        await().until(keeper::cannotSave);
+
+        Files.delete(obstacle);
+        keeper.adopt(secondMap(3, "own"));
+        assertThat(keeper.cannotSave()).isFalse();
     }
 
     private static Topology firstMap(int nodes) {

@@ -91,6 +91,24 @@ class PlannerTest {
                 .allSatisfy(group -> assertThat(group.members()).hasSize(size));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anAddedNodeRelievesEachFullOne(int fullNodes) {
+        found(Nodes.numbered(3, 1));
+        Nodes.numbered(fullNodes, 1).forEach(node -> full.add(node.id()));
+        topology = topology.with(Nodes.numbered(4, 1).getLast());
+        rounds(100);
+
+        List<Assignment> groups = topology.placementGroups();
+        assertThat(groups)
+                .noneMatch(Assignment::isMoving)
+                .allMatch(group -> full.size() == 3 || (group.has("n2") && group.has("n3")));
+        assertThat(full)
+                .allSatisfy(node -> assertThat(groups)
+                        .filteredOn(group -> group.has(node))
+                        .hasSizeLessThanOrEqualTo(groups.size() * 3 / 4));
+    }
+
     @Test
     void objectsOnTheirWayToANodeThatStaysFullGoToAnother() {
         found(Nodes.numbered(5, 1));
@@ -274,6 +292,7 @@ class PlannerTest {
                             node,
                             heartbeat
                                     .setFit(!full.contains(node))
+                                    .setFull(full.contains(node))
                                     .setWork(queries.getOrDefault(node, 0))
                                     .build()));
             Topology next = planner.next(topology, finishable(topology.groups()));

@@ -49,6 +49,7 @@ import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.s3.S3Server;
 import io.tallyhouse.store.s3.SignedCredentials;
+import io.tallyhouse.transport.AddressBook;
 import io.tallyhouse.transport.ClockSync;
 import io.tallyhouse.transport.ClusterClock;
 import io.tallyhouse.transport.NettyTransport;
@@ -61,13 +62,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,7 +119,7 @@ final class Node implements AutoCloseable {
 
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());
-        transport.setPeers(peerAddresses(List.of(), _ -> false));
+        transport.setPeers(peerAddresses(config.members(), _ -> false));
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
@@ -134,7 +135,10 @@ final class Node implements AutoCloseable {
             if (cluster.wasRemoved(id)) {
                 removed.countDown();
             } else {
-                transport.setPeers(peerAddresses(map.nodes(), cluster::wasRemoved));
+                transport.setPeers(new AddressBook(
+                        peerAddresses(config.members(), cluster::wasRemoved),
+                        peerAddresses(map.nodes(), cluster::wasRemoved),
+                        peerAddresses(cluster.mapAtStart().nodes(), cluster::wasRemoved)));
             }
         });
         if (cluster.wasRemoved(id)) {
@@ -142,6 +146,8 @@ final class Node implements AutoCloseable {
         }
         requireOwnCluster(transport);
         StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
+        Gauge.builder("cluster.map.unsaved", () -> cluster.cannotSaveMap() ? 1 : 0)
+                .register(metrics);
         Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
                 .register(metrics);
         serve(cluster, replication.groups(), store, transport, secrets, hasRun && !replication.diskWasProvenCurrent());
@@ -292,6 +298,7 @@ final class Node implements AutoCloseable {
     private boolean isReady(ClusterService cluster, StoreService store) {
         return !stopping
                 && store.isCaughtUp()
+                && !cluster.cannotSaveMap()
                 && clock.isSettled()
                 && cluster.map()
                         .node(config.self().id())
@@ -317,13 +324,10 @@ final class Node implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(settings.get(GatewaySettings.BALANCER_NOTICE));
     }
 
-    /** The configuration wins over the map, so that nodes that have all moved can still find each other. */
-    private Map<String, String> peerAddresses(List<ClusterNode> mapped, Predicate<String> gone) {
-        Map<String, String> addresses = new HashMap<>();
-        mapped.forEach(node -> addresses.put(node.id(), node.peerAddress()));
-        config.members().forEach(node -> addresses.put(node.id(), node.peerAddress()));
-        addresses.keySet().removeIf(gone);
-        return addresses;
+    private static Map<String, String> peerAddresses(List<ClusterNode> nodes, Predicate<String> gone) {
+        return nodes.stream()
+                .filter(node -> !gone.test(node.id()))
+                .collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress));
     }
 
     private <T extends AutoCloseable> T own(T part) {

@@ -29,7 +29,10 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, Me
         implements LocalParts {
     /** Of a metric with several tags, the worst is given, and also each chore's. */
     private static final List<String> FIGURES = List.of(
+            "cluster.map.unsaved",
             "disk.flush.stuck",
+            "replication.disk.full",
+            "replication.disk.failing",
             "replication.groups.waiting",
             "replication.groups.damaged",
             "replication.rows.bytes",
@@ -49,9 +52,12 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, Me
 
     @Override
     public boolean isFit() {
-        return store.isCaughtUp()
-                && store.isWritable()
-                && freeBytes() >= config.settings().get(StoreSettings.RESERVED_BYTES);
+        return store.isCaughtUp() && store.isWritable() && !isFull();
+    }
+
+    @Override
+    public boolean isFull() {
+        return freeBytes() < config.settings().get(StoreSettings.RESERVED_BYTES);
     }
 
     @Override

@@ -58,10 +58,12 @@ final class Handshake {
         peerRun = parsed.getRun();
         peerCluster = parsed.getCluster();
         challenge = received;
+        AddressBook addresses = own.addresses;
         greeting = Greeting.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
                 .setFromNode(own.node)
-                .setFromAddress(own.address)
+                .setFromAddress(addresses.dialled().getOrDefault(own.node, ""))
+                .setMayBeACopy(addresses.mayLeadToOriginal(own.node, peer))
                 .setCluster(own.cluster)
                 .setToNode(peer)
                 .setService(service.wireId())
@@ -84,6 +86,11 @@ final class Handshake {
         checkVersion(parsed.getProtocolVersion());
         if (!parsed.getToNode().equals(own.node)) {
             throw new ProtocolException("this address belongs to %s, not %s".formatted(own.node, parsed.getToNode()));
+        }
+        if (parsed.getMayBeACopy() && own.addresses.contradicts(parsed.getFromNode(), parsed.getFromAddress())) {
+            throw new ProtocolException(
+                    "%s knows %s at another address, and takes it for a copy; if it is none, name %1$s in its configuration"
+                            .formatted(own.node, parsed.getFromNode()));
         }
         peerRun = parsed.getRun();
         peerCluster = parsed.getCluster();

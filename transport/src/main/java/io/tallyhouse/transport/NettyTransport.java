@@ -117,8 +117,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
      * Sets whom to dial: {@code host:port} by node id. Connections to peers that have not moved are kept. Where nothing
      * listens at a peer's address, the one that the peer gave when it last dialled this node is tried too.
      */
-    public synchronized void setPeers(Map<String, String> addresses) {
-        side.credentials().address = addresses.getOrDefault(self, "");
+    public void setPeers(Map<String, String> addresses) {
+        setPeers(AddressBook.of(addresses));
+    }
+
+    /** The same for a node that also has addresses from its map. */
+    public synchronized void setPeers(AddressBook book) {
+        side.credentials().addresses = book;
+        Map<String, String> addresses = book.dialled();
         peers.forEach((node, peer) -> {
             String address = addresses.get(node);
             if (address == null || !HostAndPort.fromString(address).equals(peer.address())) {

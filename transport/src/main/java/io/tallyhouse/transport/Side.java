@@ -2,16 +2,17 @@ package io.tallyhouse.transport;
 
 import io.tallyhouse.model.ClusterSecret;
 import java.time.Duration;
+import java.util.Map;
 
 /** What a node brings to each of its connections. */
 record Side(Credentials credentials, Handlers handlers, Duration gathering) {
-    /** Its run tells this process from any other that has its id. The cluster and the address are empty until known. */
+    /** Its run tells this process from any other that has its id. The cluster and the addresses are empty until known. */
     static final class Credentials {
         final String node;
         final long run;
         final ClusterSecret secret;
         volatile String cluster = "";
-        volatile String address = "";
+        volatile AddressBook addresses = AddressBook.of(Map.of());
 
         Credentials(String node, long run, ClusterSecret secret) {
             this.node = node;

@@ -112,6 +112,34 @@ class NettyTransportTest extends TransportContract {
         await().until(() -> a.isConnected("b"));
     }
 
+    /** The copy's file names "a" and "c" at new addresses. Only its map names "b", which is the original's. */
+    @Test
+    void aCopyIsNotHeardByAnOriginalThatOnlyItsMapNames() throws IOException {
+        b.onCall(Service.QUERY, ECHO);
+        Map<String, String> original = Map.of("a", addresses.get("a"), "b", addresses.get("b"), "c", "127.0.0.1:1");
+        stop("a");
+        try (NettyTransport copy = new NettyTransport("a", loopback(0), SECRET)) {
+            Map<String, String> file = Map.of("a", "127.0.0.1:" + copy.port(), "c", "127.0.0.1:2");
+            copy.setPeers(new AddressBook(file, original, original));
+            assertUnavailable(copy.call("b", Service.QUERY, PING, PATIENCE));
+
+            // Had it been a move of them all, the map of "b" would have come to say so.
+            running.get("b").setPeers(new AddressBook(addresses, file, original));
+            await().until(() -> copy.isConnected("b"));
+        }
+    }
+
+    @Test
+    void aNodeThatMovedAloneIsHeardByAPeerThatOnlyItsMapNames() throws IOException {
+        Map<String, String> before = Map.of("a", addresses.get("a"), "b", addresses.get("b"), "c", "127.0.0.1:1");
+        stop("a");
+        try (NettyTransport moved = new NettyTransport("a", loopback(0), SECRET)) {
+            moved.setPeers(
+                    new AddressBook(Map.of("a", "127.0.0.1:" + moved.port(), "c", "127.0.0.1:1"), before, before));
+            await().until(() -> moved.isConnected("b") && b.isConnected("a"));
+        }
+    }
+
     @Test
     void aMessageNeverReachesAnotherNodeAtItsAddress() {
         b.onCall(Service.QUERY, ECHO);

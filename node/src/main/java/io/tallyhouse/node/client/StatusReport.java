@@ -126,6 +126,12 @@ record StatusReport(ClusterStatus status) {
                         "flush stuck",
                         "store.disk.full",
                         "disk full",
+                        "replication.disk.full",
+                        "disk full",
+                        "replication.disk.failing",
+                        "disk failing",
+                        "cluster.map.unsaved",
+                        "disk failing",
                         "store.disk.failing",
                         "disk failing",
                         "store.recovering",
@@ -135,7 +141,7 @@ record StatusReport(ClusterStatus status) {
                         "replication.groups.waiting",
                         "replicas waiting")
                 .forEach((figure, trouble) -> {
-                    if (node.figures().getOrDefault(figure, 0.0) > 0) {
+                    if (node.figures().getOrDefault(figure, 0.0) > 0 && !troubles.contains(trouble)) {
                         troubles.add(trouble);
                     }
                 });

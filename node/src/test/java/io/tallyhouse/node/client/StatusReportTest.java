@@ -7,6 +7,8 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator takes the next node down when {@code status} says that all is well. */
 class StatusReportTest {
@@ -25,6 +27,19 @@ class StatusReportTest {
 
         assertThat(stuck.isWell()).isFalse();
         assertThat(stuck.lines(false)).anyMatch(line -> line.endsWith("flush stuck"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "replication.disk.full, disk full",
+        "replication.disk.failing, disk failing",
+        "cluster.map.unsaved, disk failing"
+    })
+    void aBadDiskIsATroubleWithoutAStoreToo(String figure, String trouble) {
+        StatusReport report = withFigures(Map.of(figure, 1.0));
+
+        assertThat(report.isWell()).isFalse();
+        assertThat(report.lines(false)).anyMatch(line -> line.endsWith(trouble));
     }
 
     @Test

@@ -1,0 +1,46 @@
+package io.tallyhouse.transport;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Where nodes listen, as {@code host:port} by id. A copy of a cluster has the original's id, and the original's
+ * addresses in its map, so an address that no operator gave this node may lead to the original.
+ *
+ * @param mapAtStart the addresses in the map that the node's disk had when it started
+ */
+public record AddressBook(Map<String, String> configured, Map<String, String> mapped, Map<String, String> mapAtStart) {
+    static AddressBook of(Map<String, String> configured) {
+        return new AddressBook(Map.copyOf(configured), Map.of(), Map.of());
+    }
+
+    /** The configuration wins over the map, so that nodes that have all moved can still find each other. */
+    Map<String, String> dialled() {
+        Map<String, String> addresses = new HashMap<>(mapped);
+        addresses.putAll(configured);
+        return addresses;
+    }
+
+    boolean mayLeadToOriginal(String self, String peer) {
+        return !configured.containsKey(peer) && !movedAlone(self);
+    }
+
+    /** Whether the node is known, and at other addresses only. */
+    boolean contradicts(String node, String address) {
+        return (configured.containsKey(node) || mapped.containsKey(node))
+                && !address.equals(configured.get(node))
+                && !address.equals(mapped.get(node));
+    }
+
+    /** In a copy, no node has stayed where it was. */
+    private boolean movedAlone(String self) {
+        return mapAtStart.containsKey(self)
+                && !hasStayed(self)
+                && configured.keySet().stream().anyMatch(this::hasStayed);
+    }
+
+    private boolean hasStayed(String node) {
+        String before = mapAtStart.get(node);
+        return before != null && before.equals(configured.get(node));
+    }
+}
