@@ -1,4 +1,4 @@
-# After a backup and a restart, new tenants take living tenants' ids (open)
+# After a backup and a restart, new tenants take living tenants' ids
 
 **Found by** an independent tester (a model), on [the fix for backups of one node at a time](bug-rolling-backup-left-shards-apart.md).
 
@@ -9,6 +9,9 @@ Without the restart, the ids are new.
 **Cause.** A node owes the skip of ids only in memory, in `Doubts`, and pays at its own first create. A restart forgets the debt, and a worker that was given an empty directory never has it.
 Neither the request for a review nor `RegistryRows.reinstate` moves the last id.
 
-**Plan.** Skip the ids in the command that asks for the review, and let `reinstate` raise the last id to the one that it registers. Neither has been tried.
+**Fix.** A node skips the ids before it asks for the review, so the debt is in the registry's log within moments of the start. The review also moves the last id past every account that it finds, living or deleted,
+since a backup may have lost more skips than the restore makes. That is a new command, `pass_tenant_id`. The first plan was to have `reinstate` do it, but a tenant in an older log could then have got another id than was acknowledged.
 
-**Test.** `ReviewTest#afterABackupANodeWithNoDoubtsIssuesNoLivingTenantsId` is expected to fail.
+**Cost.** A reboot of one of the registry's nodes now skips at least 100,000 ids, of two billion, even if that node makes no tenant.
+
+**Tests.** `ReviewTest#afterABackupANodeWithNoDoubtsIssuesNoLivingTenantsId` and `#afterAReviewNewTenantsComeAfterEveryAccount`.

@@ -1,4 +1,4 @@
-# After a backup, a table's shard ignores the tenant's new retention (open)
+# After a backup, a table's shard ignores the tenant's new retention
 
 **Found by** an independent tester (a model), on [the fix for backups of one node at a time](bug-rolling-backup-left-shards-apart.md).
 
@@ -8,6 +8,9 @@ Some tables still keep 2, and their earlier snapshots get 410.
 **Cause.** A table's shard takes a retention only if its version is higher than the last. A home shard from an earlier copy issues that last version again, since only a rebuild raises its floor of ids.
 The review does not compare retention.
 
-**Plan.** Let the version follow the clock, as secrets' serials do, and have the review send each tenant's retention to its shards under a new version. Neither has been tried.
+**Fix.** A table shard that keeps another retention than it was sent answers with its version. The home then passes that version, by the command `pass_retention_version`, and sends its retention again.
+The review ends by sending every tenant's retention in this way, so tables keep what the tenant is shown. The first plan was to let the version follow the clock, but one wrong clock would then have brought the bug back, also after a rebuild.
 
-**Test.** `ReviewTest#aRetentionThatIsSetAfterABackupReachesAShardWhoseCopyWasLater` is expected to fail.
+**Cost.** A review writes one command for each shard of each tenant, which was not measured. A change of retention that the home has lost is undone in all shards, even if it kept more.
+
+**Tests.** `ReviewTest#aRetentionThatIsSetAfterABackupReachesAShardWhoseCopyWasLater` and `#aReviewGivesEveryShardTheRetentionThatTheHomeShows`.

@@ -72,6 +72,13 @@ final class AccountRows {
                 .build();
     }
 
+    static HomeReply passRetentionVersion(int tenant, long issued, WritableRows rows) {
+        get(tenant, rows)
+                .filter(account -> !account.getDeleted() && account.getRetentionVersion() <= issued)
+                .ifPresent(account -> put(tenant, account.toBuilder().setRetentionVersion(issued + 1), rows));
+        return HomeReply.getDefaultInstance();
+    }
+
     private static Retention changed(Retention old, Retention change) {
         Retention next = Retention.newBuilder()
                 .setMaxAgeMs(change.getMaxAgeMs() < 0 ? old.getMaxAgeMs() : change.getMaxAgeMs())

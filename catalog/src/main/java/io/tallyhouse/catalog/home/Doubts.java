@@ -31,6 +31,8 @@ final class Doubts {
 
     void askForReviewOnce() {
         if (ofNames) {
+            // The next tenant may be made through a node that has no doubts.
+            skipTenantIdsOnce();
             shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
             ofNames = false;
         }

@@ -78,6 +78,8 @@ public final class HomeMachine implements StateMachine {
             case AUDIT -> AuditRows.write(command, position, rows);
             case SET_RETENTION ->
                 KeyRows.remember(command, AccountRows.setRetention(command, position, rows), position, rows);
+            case PASS_RETENTION_VERSION ->
+                AccountRows.passRetentionVersion(tenant, command.getPassRetentionVersion(), rows);
             case ERASE -> AccountRows.erase(tenant, rows);
             case ALLOCATE -> KeyRows.remember(command, AccountRows.allocate(command, rows), position, rows);
             case CREATE_NAMESPACE ->
@@ -95,6 +97,7 @@ public final class HomeMachine implements StateMachine {
                 RegistryRows.skipTenantIds(Duration.ZERO, position, rows);
                 yield HomeReply.getDefaultInstance();
             }
+            case PASS_TENANT_ID -> RegistryRows.passTenantId(command.getPassTenantId(), rows);
             case FINISH_REVIEW -> ReviewRows.finish(command.getFinishReview(), rows);
             case REINSTATE -> RegistryRows.reinstate(command.getReinstate(), position, rows);
             case FINISH_CHORE -> ChoreRows.finish(command.getFinishChore(), rows);

@@ -39,6 +39,11 @@ final class RegistryRows {
                 Ints.toByteArray(Ints.saturatedCast(Math.max(lastTenant(rows), byClock) + skipped)));
     }
 
+    static HomeReply passTenantId(int issued, WritableRows rows) {
+        rows.put(HomeKeys.lastTenant(), Ints.toByteArray(Math.max(lastTenant(rows), issued)));
+        return HomeReply.getDefaultInstance();
+    }
+
     /** Registers a tenant that a rebuild has lost, and makes both of its rows agree on whether it is suspended. */
     static HomeReply reinstate(Registration atHome, LogPosition position, WritableRows rows) {
         Registration.Builder found = get(atHome.getName(), rows).orElse(atHome).toBuilder();

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the shards agree again after some were rebuilt or restored from older copies: the registry with the tenants' homes, and the
- * names with the tables. It walks the whole catalog in the background, on the registry's leader, and is safe to repeat.
+ * names and retention with the tables. It walks the whole catalog in the background, on the registry's leader, and is safe to repeat.
  * A deletion that any of a tenant's rows records is finished, and nothing else is deleted.
  */
 record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards, Doubts doubts) {
@@ -82,6 +83,8 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                 }
             }
         }
+        int highest = Sets.union(live.keySet(), deleted).stream().reduce(0, Math::max);
+        shards().propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setPassTenantId(highest));
         // After the deletions, which may free their names.
         atHome.forEach(this::reinstate);
         for (Registration homeless : registered.values()) {
@@ -93,6 +96,8 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
         }
         live.values().forEach(tenant -> unlessDeleted(() -> names.releaseStrays(tenant, List.of())));
         clusterShards.get().forEach(shard -> reviewTables(shard, live, deleted));
+        // After the tables, which may add to a tenant's shards.
+        live.values().forEach(tenants::spreadRetention);
     }
 
     private void reviewTables(int shard, Map<Integer, Tenant> live, Set<Integer> deleted) {
@@ -125,11 +130,19 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                 .build();
     }
 
+    /** A deletion closes the account before it frees the name, so the second look sees any that this has undone. */
     private void reinstate(Registration atHome) {
+        if (tenants.isDeleted(atHome.getHomeShard(), atHome.getTenant())) {
+            return;
+        }
         Suspension suspension = suspension(atHome.getHomeShard(), atHome.getTenant());
-        shards().propose(
+        Registration reinstated = shards().propose(
                         HomeShards.REGISTRY,
-                        HomeCommand.newBuilder().setReinstate(atHome.toBuilder().setSuspension(suspension)));
+                        HomeCommand.newBuilder().setReinstate(atHome.toBuilder().setSuspension(suspension)))
+                .getRegistrations(0);
+        if (tenants.isDeleted(atHome.getHomeShard(), atHome.getTenant())) {
+            tenants.delete(reinstated);
+        }
     }
 
     private Suspension suspension(int homeShard, int tenant) {

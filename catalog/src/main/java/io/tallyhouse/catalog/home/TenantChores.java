@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.TableLifecycle;
+import java.util.OptionalLong;
 
 /** The changes to a tenant that must reach all of its shards. Each is safe to repeat, and to run on two nodes. */
 record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
@@ -22,11 +23,21 @@ record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
                 HomeCommand.newBuilder().setTenant(tenant.getTenant()).setInstallSuspension(tenant.getSuspension()));
     }
 
+    /** A home that has gone back in time may have forgotten a version that a table shard has, and must then pass it. */
     void spreadRetention(int homeShard, int tenant) {
         Account account = account(homeShard, tenant);
-        if (!account.getDeleted()) {
-            for (int shard : account.getShardsList()) {
-                lifecycle.setTenantRetention(shard, tenant, account.getRetentionVersion(), account.getRetention());
+        if (account.getDeleted()) {
+            return;
+        }
+        for (int shard : account.getShardsList()) {
+            OptionalLong other =
+                    lifecycle.setTenantRetention(shard, tenant, account.getRetentionVersion(), account.getRetention());
+            if (other.isPresent()) {
+                shards.propose(
+                        homeShard,
+                        HomeCommand.newBuilder().setTenant(tenant).setPassRetentionVersion(other.getAsLong()));
+                spreadRetention(homeShard, tenant);
+                return;
             }
         }
     }

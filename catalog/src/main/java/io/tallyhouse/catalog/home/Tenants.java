@@ -166,6 +166,14 @@ public final class Tenants {
         finishing(() -> chores.advanceDeletion(tenant, 1));
     }
 
+    boolean isDeleted(int homeShard, int tenant) {
+        return chores.account(homeShard, tenant).getDeleted();
+    }
+
+    void spreadRetention(Tenant tenant) {
+        chores.spreadRetention(tenant.homeShard(), tenant.id());
+    }
+
     Keyring keyring(int homeShard, int tenant) {
         return describe(homeShard, tenant).getKeyring();
     }

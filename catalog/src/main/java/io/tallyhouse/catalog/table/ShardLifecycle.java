@@ -17,6 +17,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Creates, renames and drops tables in their shards. */
 record ShardLifecycle(ShardClient shards) implements TableLifecycle {
@@ -61,11 +62,13 @@ record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     }
 
     @Override
-    public void setTenantRetention(int shard, int tenant, long version, Retention retention) {
-        changeTenant(
-                shard,
-                tenant,
-                TenantRow.newBuilder().setRetentionVersion(version).setRetention(Retentions.capped(retention)));
+    public OptionalLong setTenantRetention(int shard, int tenant, long version, Retention retention) {
+        long other = changeTenant(
+                        shard,
+                        tenant,
+                        TenantRow.newBuilder().setRetentionVersion(version).setRetention(Retentions.capped(retention)))
+                .getOtherRetentionVersion();
+        return other == 0 ? OptionalLong.empty() : OptionalLong.of(other);
     }
 
     @Override

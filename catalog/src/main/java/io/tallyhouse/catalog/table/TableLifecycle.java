@@ -6,6 +6,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The table shard's half of create, rename and drop: the moment at which each takes effect. A step is refused with
@@ -35,8 +36,12 @@ public interface TableLifecycle {
 
     void drop(TableId table, long nameVersion, long deadlineMs);
 
-    /** Sets the tenant's default retention in one shard, unless that shard has already had a higher version. */
-    void setTenantRetention(int shard, int tenant, long version, Retention retention);
+    /**
+     * Sets the tenant's default retention in one shard, unless that shard has already had a version as high.
+     *
+     * @return that version, if it came with another retention
+     */
+    OptionalLong setTenantRetention(int shard, int tenant, long version, Retention retention);
 
     /**
      * Refuses the tenant's requests in one shard from now on, and starts to end its pins and drop its tables. Safe to

@@ -13,7 +13,6 @@ import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Retention;
@@ -29,11 +28,13 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Some shards go back in time, beside others that lose nothing. */
 final class ReviewTest {
@@ -202,34 +203,50 @@ final class ReviewTest {
         restore.run();
         reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
 
-        KnownBug.stillFails("the ids in the registry", () -> {
-            for (int each = 0; each < 9; each++) {
-                String name = "new" + each;
-                // A create that meets the other tenant's account is refused, but leaves its registration.
-                catchThrowable(() -> tenants.create(name, "secret"));
-                assertThat(living)
-                        .as("the ids in the registry")
-                        .doesNotContain(tenants.named(name).id());
-            }
-        });
+        for (int each = 0; each < 9; each++) {
+            String name = "new" + each;
+            // A create that meets the other tenant's account is refused, but leaves its registration.
+            catchThrowable(() -> tenants.create(name, "secret"));
+            assertThat(living)
+                    .as("the ids in the registry")
+                    .doesNotContain(tenants.named(name).id());
+        }
     }
 
-    /** It is made once the review has read the registry, and deleted before the review's next command. */
+    /** The backup has lost several skips, and the restore makes only one. */
     @Test
-    void aTenantThatIsMadeAndDeletedDuringAReviewStaysDeleted() {
+    void afterAReviewNewTenantsComeAfterEveryAccount() {
+        Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
+        IntStream.range(0, 3)
+                .forEach(_ -> reviewAfterAReboot(() -> cluster.shardIds).runIfWanted());
+        Tenant living = IntStream.range(0, 9)
+                .mapToObj(each -> cluster.newTenant("late" + each))
+                .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
+                .toList()
+                .getLast();
+        restore.run();
+        reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
+
+        assertThat(cluster.newTenant("new").id()).isGreaterThan(living.id());
+    }
+
+    /** It is made once the review has read the registry, and deleted before one of the review's next commands. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aTenantThatIsMadeAndDeletedDuringAReviewStaysDeleted(int command) {
         AtomicBoolean made = new AtomicBoolean();
-        AtomicBoolean deletionIsDue = new AtomicBoolean();
+        AtomicInteger untilDeletion = new AtomicInteger();
         Review review = reviewAfterAReboot(() -> {
             if (!made.getAndSet(true)) {
                 tenants.create("brief", "secret");
-                deletionIsDue.set(true);
+                untilDeletion.set(command);
             }
             return cluster.shardIds;
         });
 
         cluster.network.during(
                 () -> {
-                    if (deletionIsDue.getAndSet(false)) {
+                    if (untilDeletion.decrementAndGet() == 0) {
                         tenants.delete("brief", Optional.empty());
                         cluster.sweepAfter(Duration.ofSeconds(1));
                         assertFails(Failure.NOT_FOUND, () -> tenants.status("brief"));
@@ -240,16 +257,31 @@ final class ReviewTest {
         cluster.sweepAfter(Duration.ofMinutes(1));
 
         assertThat(made).isTrue();
-        KnownBug.stillFails(
-                "the tenants that are listed",
-                () -> assertThat(tenants.list("", 10).items())
-                        .as("the tenants that are listed")
-                        .extracting(Tenants.Status::name)
-                        .containsExactly("acme"));
+        assertThat(tenants.list("", 10).items())
+                .as("the tenants that are listed")
+                .extracting(Tenants.Status::name)
+                .containsExactly("acme");
     }
 
     @Test
     void aRetentionThatIsSetAfterABackupReachesAShardWhoseCopyWasLater() {
+        TableRef table = tableWithARetentionThatItsHomeHasLost();
+
+        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(100).build(), Optional.empty());
+
+        assertKeepsTenSnapshots(table);
+    }
+
+    @Test
+    void aReviewGivesEveryShardTheRetentionThatTheHomeShows() {
+        TableRef table = tableWithARetentionThatItsHomeHasLost();
+
+        reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
+
+        assertKeepsTenSnapshots(table);
+    }
+
+    private TableRef tableWithARetentionThatItsHomeHasLost() {
         TableRef table = IntStream.range(0, 6)
                 .mapToObj(number -> cluster.create("t" + number))
                 .filter(id -> id.shard() != cluster.tenant.homeShard())
@@ -260,11 +292,10 @@ final class ReviewTest {
         tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(2).build(), Optional.empty());
         cluster.groups.advance(Duration.ofHours(1));
         restore.run();
-        cluster.home.suspectABackup(_ -> true);
-        cluster.home.review().runIfWanted();
+        return table;
+    }
 
-        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(100).build(), Optional.empty());
-
+    private void assertKeepsTenSnapshots(TableRef table) {
         Commit commit = Commit.newBuilder()
                 .addSnapshots(SnapshotDraft.getDefaultInstance())
                 .build();
@@ -273,11 +304,9 @@ final class ReviewTest {
         while (cluster.tables.tidy(table.id().shard())) {
             cluster.groups.advance(Duration.ofMillis(1));
         }
-        KnownBug.stillFails(
-                "the snapshots that are kept",
-                () -> assertThat(cluster.tables.catalog().tables().snapshots(table, 0, 100))
-                        .as("the snapshots that are kept")
-                        .hasSize(10));
+        assertThat(cluster.tables.catalog().tables().snapshots(table, 0, 100))
+                .as("the snapshots that are kept")
+                .hasSize(10);
     }
 
     @Test

@@ -54,6 +54,8 @@ final class Tenants {
         }
         rows.put(key(target.getTenant()), tenant.build().toByteArray());
         return TableReply.newBuilder()
+                .setOtherRetentionVersion(
+                        tenant.getRetention().equals(change.getRetention()) ? 0 : tenant.getRetentionVersion())
                 .setTold(!tenant.hasWakeFromSerial())
                 .setEmpty(tablesOf(rows, target.toBuilder().setSerial(0).build(), 1)
                         .isEmpty());
