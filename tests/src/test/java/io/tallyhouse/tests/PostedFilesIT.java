@@ -12,6 +12,7 @@ import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Json;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.tests.harness.Events;
@@ -344,6 +345,24 @@ class PostedFilesIT {
         table.appendFile(untrue, UUID.randomUUID());
 
         assertThat(sql("SELECT count(*) FROM t WHERE name = 'event 7'")).isEqualTo("1");
+    }
+
+    @Test
+    void aDamagedBloomFilterHidesNoRows() throws Exception {
+        Table table = Events.create(tenant, "t");
+        byte[] damaged = duck("SELECT range % 10 AS id FROM range(1000)", "FIELD_IDS {id: 1}");
+        int footer = damaged.length
+                - 8
+                - ByteBuffer.wrap(damaged).order(ByteOrder.LITTLE_ENDIAN).getInt(damaged.length - 8);
+        // The filter's one block lies just before the footer.
+        Arrays.fill(damaged, footer - 32, footer, (byte) 0);
+
+        table.appendFile(damaged, UUID.randomUUID());
+
+        assertThat(sql("SELECT sum(id) FROM t")).isEqualTo("4500");
+        String found = sql("SELECT count(*) FROM t WHERE id = 7");
+        KnownBug.stillFails(
+                "the rows found", () -> assertThat(found).as("the rows found").isEqualTo("100"));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -215,6 +216,25 @@ class ResendsIT {
 
         assertThat(admin.limits(tenant.name()).set()).containsEntry("ddl", 500L);
         assertThat(admin.retention(tenant.name()).maxSnapshotsToKeep()).isEqualTo(500);
+    }
+
+    @Test
+    void aResentChangeOfRetentionSparesTheNextTenantOfItsName() throws Exception {
+        Admin admin = CLUSTER.admin();
+        Keyed retention = asOperator("/heir/retention", "{\"max-snapshots-to-keep\":1}");
+        admin.createTenant("heir");
+        assertThat(retention.send("PUT").statusCode()).isEqualTo(200);
+        admin.deleteTenant("heir");
+        await().atMost(TestCluster.PATIENCE).until(() -> admin.tenant("heir").isEmpty());
+        admin.createTenant("heir");
+        Admin.Retention before = admin.retention("heir");
+
+        retention.send("PUT");
+
+        Admin.Retention after = admin.retention("heir");
+        KnownBug.stillFails(
+                "the next tenant's",
+                () -> assertThat(after).as("the next tenant's").isEqualTo(before));
     }
 
     private Keyed setOwner(Table table, String owner) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.catalog.home.proto.CredentialRow;
@@ -8,6 +9,7 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,6 +92,20 @@ class KeyringLeaseTest {
         home = () -> keyring(NEW);
         pass(1000);
         await().untilAsserted(() -> MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> lease.confirmForPin(OLD)));
+    }
+
+    @Test
+    void anOutageGivesNoPinBackToASecretThatThisNodeRevoked() {
+        lease.confirm(OLD);
+        home = () -> keyring(NEW);
+        lease.distrust();
+        pass(60_000);
+
+        home = () -> {
+            throw Failure.UNAVAILABLE.because("no leader");
+        };
+
+        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(() -> lease.confirmForPin(OLD)));
     }
 
     @Test

@@ -1,11 +1,13 @@
 package io.tallyhouse.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Json;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +61,29 @@ class CommandOutcomesIT {
         run("ingest app.t --part-chars=1 " + advice, events).lines();
 
         assertThat(Events.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void pinDoesNotPassAnEndedPinOfASuspendedTenant() throws IOException {
+        table.append(Events.rows(1));
+        Path id = files.resolve("pin-id");
+        CompletableFuture<Run> pinned = CompletableFuture.supplyAsync(() -> Run.of(
+                "pin app.t --url " + CLUSTER.nodes().getFirst().url() + " --credentials",
+                files.resolve("tenant.json"),
+                "--",
+                "sh",
+                "-c",
+                "printf %s $TALLYHOUSE_PIN_ID >$0.new; mv $0.new $0; while [ -e $0 ]; do sleep 0.1; done",
+                id));
+        await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(id));
+
+        CLUSTER.admin().endPin(tenant.name(), Files.readString(id));
+        CLUSTER.admin().suspend(tenant.name());
+        Files.delete(id);
+
+        int exitCode = pinned.join().exitCode();
+        KnownBug.stillFails(
+                "the exit code", () -> assertThat(exitCode).as("the exit code").isNotZero());
     }
 
     @Test

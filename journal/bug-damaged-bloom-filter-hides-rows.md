@@ -1,0 +1,12 @@
+# A posted file's damaged bloom filter hides its rows (open)
+
+**Found by** an independent tester (a model), on the [decoding of posted files](bug-damaged-posted-file.md).
+
+**How it shows.** A file from DuckDB, with field ids and with its bloom filter zeroed, was accepted. `WHERE id = 1050` counted none of its 100 matching rows,
+while ranges counted them, and `check` passed. The undamaged file gave the right count.
+
+**Cause.** `FooterAudit` holds the rows against bounds and null counts only. A file with bloom filters is kept byte for byte, and DuckDB skips row groups by them.
+
+**Fix.** None has been tried. The audit could probe the filter for each value. Rewriting every file that has one is simpler, but DuckDB writes them by default.
+
+**Test.** `PostedFilesIT#aDamagedBloomFilterHidesNoRows` is expected to fail.
