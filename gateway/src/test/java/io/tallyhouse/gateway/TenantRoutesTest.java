@@ -90,13 +90,7 @@ class TenantRoutesTest extends GatewayTestBase {
 
     @Test
     void onlyAPinsRoutesServeWhileTheHomeShardIsOutOfReach() {
-        table.append("a");
-        String pin = "/v1/acme/pins/"
-                + acme.caller
-                        .post(table.path() + "/pins", "{}")
-                        .ok()
-                        .get("pin-id")
-                        .asText();
+        String pin = pinAFile();
 
         loseTheHomeShard();
 
@@ -104,6 +98,25 @@ class TenantRoutesTest extends GatewayTestBase {
         acme.caller.post(pin + "/renew", "{}").ok();
         assertThat(acme.caller.get(pin + "/files").ok().findValuesAsText("file-path"))
                 .hasSize(1);
+    }
+
+    @Test
+    void aPinIsNotEndedWhileItsCallerCannotBeChecked() {
+        String pin = pinAFile();
+
+        loseTheHomeShard();
+
+        acme.caller.delete(pin).refused(429, "cannot check the credential");
+    }
+
+    @Test
+    void theNodeThatTookASuspensionServesNoPinWithoutTheHomeShard() {
+        String pin = pinAFile();
+        gateway.operator().post("/admin/v1/tenants/acme/suspend", "").ok();
+
+        loseTheHomeShard();
+
+        acme.caller.get(pin + "/files").refused(429, "cannot check the credential");
     }
 
     /** A pin that outlives its token's hour needs another for its renewals. */
@@ -114,6 +127,16 @@ class TenantRoutesTest extends GatewayTestBase {
         int status = gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status();
 
         KnownBug.stillFails("429", () -> assertThat(status).isEqualTo(200));
+    }
+
+    private String pinAFile() {
+        table.append("a");
+        return "/v1/acme/pins/"
+                + acme.caller
+                        .post(table.path() + "/pins", "{}")
+                        .ok()
+                        .get("pin-id")
+                        .asText();
     }
 
     private void loseTheHomeShard() {

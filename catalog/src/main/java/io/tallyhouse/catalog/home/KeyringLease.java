@@ -52,6 +52,7 @@ final class KeyringLease {
     private volatile Reading last = new Reading(0, 0, 0, 0, new long[0], false);
     private volatile long readsBegun;
     private volatile long distrustedThrough;
+    private volatile boolean wasChanged;
     private volatile long begunAtNanos;
 
     /** Empty unless the latest read failed. */
@@ -103,7 +104,8 @@ final class KeyringLease {
 
     void confirmForPin(long serial) {
         Reading known = last;
-        if (known.suspended() || known.revokes(serial)) {
+        boolean isOutdated = wasChanged && known.number() <= distrustedThrough;
+        if (isOutdated || known.suspended() || known.revokes(serial)) {
             confirm(serial);
         } else if (failedAtNanos.stream().anyMatch(at -> nanoTime.getAsLong() - at < OUTAGE_TRUST.toNanos())) {
             renewIfDue(known);
@@ -118,9 +120,11 @@ final class KeyringLease {
         }
     }
 
-    /** A read that is under way may be from before the change, too. */
+    /** A read that is under way may be from before the change, too. The next is begun now, to spare other secrets' pins. */
     synchronized void distrust() {
         distrustedThrough = readsBegun;
+        wasChanged = true;
+        var _ = read();
     }
 
     private void renewIfDue(Reading known) {

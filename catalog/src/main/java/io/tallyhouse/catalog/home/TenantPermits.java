@@ -15,6 +15,8 @@ import java.util.function.Supplier;
 
 /** This node's leases on tenants' keyrings, which all of its ports share. */
 public final class TenantPermits implements Permits {
+    private static final int MAX_CHANGED_TENANTS = 10_000;
+
     private final Tenants tenants;
     private final Duration trust;
     private final InstantSource clock;
@@ -23,6 +25,10 @@ public final class TenantPermits implements Permits {
     /** A lease lasts as long as one of its permits is kept, so the ports' own caches bound them. */
     private final Cache<Integer, KeyringLease> leases =
             Caffeine.newBuilder().weakValues().build();
+
+    /** Those that know of a change made here, which pinned reads must heed even if nobody has a permit meanwhile. */
+    private final Cache<Integer, KeyringLease> changed =
+            Caffeine.newBuilder().maximumSize(MAX_CHANGED_TENANTS).build();
 
     public TenantPermits(Tenants tenants, Settings settings, InstantSource clock, LongSupplier nanoTime) {
         this.trust = settings.get(HomeSettings.ACCESS_LEASE);
@@ -55,12 +61,12 @@ public final class TenantPermits implements Permits {
 
     @Override
     public Permit of(SecretId secret) {
-        return new LeasedPermit(
-                leases.get(
-                        secret.tenant(),
-                        tenant -> new KeyringLease(
-                                () -> tenants.keyring(secret.homeShard(), tenant), trust, clock, nanoTime)),
-                secret.serial());
+        return new LeasedPermit(lease(secret.tenant(), secret.homeShard()), secret.serial());
+    }
+
+    private KeyringLease lease(int tenant, int homeShard) {
+        return leases.get(
+                tenant, _ -> new KeyringLease(() -> tenants.keyring(homeShard, tenant), trust, clock, nanoTime));
     }
 
     /** Makes a change to a tenant's access, which this node then follows at once, even if its outcome is unknown. */
@@ -68,10 +74,9 @@ public final class TenantPermits implements Permits {
         try {
             return change.get();
         } finally {
-            KeyringLease lease = leases.getIfPresent(tenant.id());
-            if (lease != null) {
-                lease.distrust();
-            }
+            KeyringLease lease = lease(tenant.id(), tenant.homeShard());
+            changed.put(tenant.id(), lease);
+            lease.distrust();
         }
     }
 

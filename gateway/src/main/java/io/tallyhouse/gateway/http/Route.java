@@ -30,9 +30,9 @@ public record Route(
         OPERATOR
     }
 
-    /** Whether it serves a pin that has been taken already. */
+    /** Whether it reads or keeps a pin that has been taken already. Ending one could harm another's query. */
     boolean isOfPin() {
-        return template.startsWith(Routes.PREFIX + "/pins/");
+        return template.startsWith(Routes.PREFIX + "/pins/") && !method.equals(HttpMethod.DELETE);
     }
 
     Route handledBy(Handler other) {
