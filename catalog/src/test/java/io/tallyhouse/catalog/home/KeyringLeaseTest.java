@@ -1,7 +1,6 @@
 package io.tallyhouse.catalog.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.catalog.home.proto.CredentialRow;
@@ -9,7 +8,6 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -105,7 +103,7 @@ class KeyringLeaseTest {
             throw Failure.UNAVAILABLE.because("no leader");
         };
 
-        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(() -> lease.confirmForPin(OLD)));
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirmForPin(OLD));
     }
 
     @Test
