@@ -15,3 +15,4 @@ since a backup may have lost more skips than the restore makes. That is a new co
 **Cost.** A reboot of one of the registry's nodes now skips at least 100,000 ids, of two billion, even if that node makes no tenant.
 
 **Tests.** `ReviewTest#afterABackupANodeWithNoDoubtsIssuesNoLivingTenantsId` and `#afterAReviewNewTenantsComeAfterEveryAccount`.
+The tester's script passed in one run after the fix.

@@ -14,3 +14,4 @@ The review ends by sending every tenant's retention in this way, so tables keep 
 **Cost.** A review writes one command for each shard of each tenant, which was not measured. A change of retention that the home has lost is undone in all shards, even if it kept more.
 
 **Tests.** `ReviewTest#aRetentionThatIsSetAfterABackupReachesAShardWhoseCopyWasLater` and `#aReviewGivesEveryShardTheRetentionThatTheHomeShows`.
+The tester's script passed in one run after the fix.

@@ -16,3 +16,4 @@ and finishes it again. If the node dies in between, the review is still wanted, 
 **Cost.** Two more reads for each tenant that is registered again.
 
 **Test.** `ReviewTest#aTenantThatIsMadeAndDeletedDuringAReviewStaysDeleted`, with a deletion before each look.
+The tester's script passed in one run after the fix.
