@@ -7,6 +7,7 @@ while ranges counted them, and `check` passed. The undamaged file gave the right
 
 **Cause.** `FooterAudit` holds the rows against bounds and null counts only. A file with bloom filters is kept byte for byte, and DuckDB skips row groups by them.
 
-**Fix.** None has been tried. The audit could probe the filter for each value. Rewriting every file that has one is simpler, but DuckDB writes them by default.
+**Fix.** Rewriting every file that has a filter was tried, and undone: DuckDB writes them by default, and the manual promises that such a file is stored as it is
+(`PostedFilesIT#aFileWithIdsInOnePartitionIsStoredAsItIsWithItsBounds` failed). Next to try: have the audit probe the filter for each value.
 
 **Test.** `PostedFilesIT#aDamagedBloomFilterHidesNoRows` is expected to fail.

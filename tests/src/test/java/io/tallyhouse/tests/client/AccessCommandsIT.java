@@ -58,7 +58,15 @@ class AccessCommandsIT {
                 .until(() -> Run.of("tenant list" + remote + " --admin-token-file", oldToken)
                         .err()
                         .contains("not valid"));
-        assertThat(local("audit-log operator").lines()).hasSize(4);
+        // Each attempt is recorded, and the client sends a second one beside a slow first.
+        assertThat(local("audit-log operator").lines().stream()
+                        .map(entry -> entry.replaceAll(".*\"action\":\"([^\"]*)\".*", "$1"))
+                        .distinct())
+                .containsExactly(
+                        "POST /admin/v1/tenants",
+                        "POST /admin/v1/tenants/{tenant}/suspend",
+                        "POST /admin/v1/tenants/{tenant}/resume",
+                        "DELETE /admin/v1/tenants/{tenant}/credentials/{credential}");
         local("bench commit --rate 20 --seconds 1 --warm-up 1 --tables 2 --files 2")
                 .lines();
     }

@@ -1,6 +1,6 @@
-# Two tests failed now and then
+# Tests that failed now and then
 
-**Found by** a developer (a model), in a run of all tests on a machine at a load of 140 to 180. Neither was a fault of the product.
+**Found by** a developer (a model), in a run of all tests on a machine at a load of 140 to 180. None was a fault of a node.
 
 ## Damage that hit nothing
 
@@ -22,4 +22,15 @@ sees none expired and one retained. This is from reading the code; the race was 
 
 **Fix.** That wait passes over a reading of 1. If expiry really ended so soon, the wait would time out, so the test is as strict.
 
-**Cost.** None.
+## An attempt that was counted as an act
+
+**How it showed.** `AccessCommandsIT` found five entries in the operator's log where it expected four. The tenant's creation was there twice.
+
+**Cause.** That log records each attempt, as the manual says, and the client sent a second one beside a first that took half a second.
+
+**Fix.** The test now names the four acts in their order, and allows repeats.
+
+## Still open: a benchmark out of descriptors
+
+`BenchIT#theEnvironmentNamesTheClusterAndOverloadLeavesDescriptorsToReportWith` failed once in the same run. Under the test's low limit, the benchmark's final check
+got "Too many open files". The cause has not been looked for.
