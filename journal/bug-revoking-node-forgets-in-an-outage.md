@@ -17,3 +17,5 @@ A node that has not heard of the revocation still serves it during an outage: re
 
 **Tests.** `KeyringLeaseTest#anOutageGivesNoPinBackToASecretThatThisNodeRevoked`, `TenantRoutesTest#theNodeThatTookASuspensionServesNoPinWithoutTheHomeShard` and
 `#aPinIsNotEndedWhileItsCallerCannotBeChecked` all failed before the fix.
+
+The lease's test at first let the home answer after the change, and so raced the new read: either refusal could come. The home now fails before it.

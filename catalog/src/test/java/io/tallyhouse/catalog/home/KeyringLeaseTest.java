@@ -95,13 +95,12 @@ class KeyringLeaseTest {
     @Test
     void anOutageGivesNoPinBackToASecretThatThisNodeRevoked() {
         lease.confirm(OLD);
-        home = () -> keyring(NEW);
-        lease.distrust();
-        pass(60_000);
-
         home = () -> {
             throw Failure.UNAVAILABLE.because("no leader");
         };
+
+        lease.distrust();
+        pass(60_000);
 
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirmForPin(OLD));
     }
