@@ -28,7 +28,8 @@ sees none expired and one retained. This is from reading the code; the race was 
 
 **Cause.** That log records each attempt, as the manual says, and the client sent a second one beside a first that took half a second.
 
-**Fix.** The test now names the four acts in their order, and allows repeats.
+**Fix.** The test now names the four acts in their order, and allows repeats. A second developer (a model) checked these changes by reading. This one no longer
+notices an act that is logged twice; `KeyringRoutesTest#theLogsSayWhoDidWhat` still does, but not for suspending and resuming.
 
 ## Still open: a benchmark out of descriptors
 
