@@ -23,3 +23,5 @@ path, and the first reproduction of the bug, which waits 15 s, gave up on it.
 
 **Tests.** `PostedFilesIT#duckDbsLargestPagesAreRead`, `TextTest#aPostWhoseRowsDoNotFitInMemoryTogetherLandsWhole`,
 `IngestCommandIT#aPostUnderTheSizeLimitMayHaveAnyNumberOfCells`, `IngestCommandIT#partitionByIsAnOptionLikeTheOthers` and `NewColumnsTest#aNewTableIsPartitionedByTheDayOfItsEvents`. The last row has `IngestCommandIT#theFormerLz4IsRefusedByName` and `#aMapWithoutValuesIsRefusedByName`.
+
+On an idle machine that post still had no answer within the 15 s that the tester's script waits.

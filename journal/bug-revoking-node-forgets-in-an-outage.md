@@ -19,3 +19,4 @@ A node that has not heard of the revocation still serves it during an outage: re
 `#aPinIsNotEndedWhileItsCallerCannotBeChecked` all failed before the fix.
 
 The lease's test at first let the home answer after the change, and so raced the new read: either refusal could come. The home now fails before it.
+The tester's script for ending a pin now passes. The one for reads gets 503 in every case but that of a node which never heard of the revocation.
