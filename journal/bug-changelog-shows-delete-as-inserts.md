@@ -18,4 +18,4 @@ Such a changelog already lacks all the expired history.
 
 **Cost.** A reader that has consumed exactly the expired parent fails one snapshot sooner than before, if the next one removes rows.
 
-**Test.** `AncestryTest#noChangelogPassesOverRemovalsThatExpiredWithTheirParent`.
+**Test.** `ShownHistoryTest#noChangelogPassesOverRemovalsThatExpiredWithTheirParent`.

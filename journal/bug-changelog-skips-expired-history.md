@@ -6,4 +6,4 @@
 
 **Fix.** A stand-in has the timestamp of the snapshot above it, so the walk runs off the end and fails. It costs nothing.
 
-**Test.** `AncestryTest#aStandInDoesNotMakeExpiredHistoryLookWhole`.
+**Test.** `ShownHistoryTest#aStandInDoesNotMakeExpiredHistoryLookWhole`.

@@ -45,10 +45,21 @@ was not built: the usual query for a table's latest snapshot could have picked i
 The dangling delete needs no history. `DroppedDeletes` refuses a rewrite that leaves fewer deleted rows, if a data file stays that a dropped delete applies to. That is exact for a delete file that names one data file.
 One for a whole partition may have nothing for a file, and Spark drops such files after every rewrite, so it counts only against a file that a restore revived. Once the snapshot that added a file has expired, a native rewrite's file counts too.
 
-**Still open.** A job under snapshot isolation lands if its data file and deletes were compacted and then restored to before those deletes, all while it ran. That restore changes no delete file. Marking every revived
-file would make Iceberg refuse every changelog across a restore. Serializable isolation, the default, looks for added files. `AncestryTest#anUpdateUnderSnapshotIsolationCannotLandOnAFileThatWasCompactedAndThenRestored` is expected to fail.
+**The third fix.** A job under snapshot isolation still landed if its data file and deletes were compacted and then restored to before those deletes, all while it ran. That restore changes no delete file.
+[Some rewrites](bug-rewrite-without-a-number-undoes-a-restore.md) and [Spark's `DELETE`](bug-spark-delete-undoes-a-removed-delete-file.md) got through as well. There is now one rule: a snapshot marks each
+data file whose deletes may differ from those that an earlier snapshot gave it, unless a new delete file shows that. The server no longer guesses where a rewrite began.
+
+Marking every revived file would make Iceberg refuse every changelog across a restore. But a restore already reads all the removals since its snapshot, so it notes whether any delete file was among
+them or its own. Only then are its revived files marked, and a table that has no delete files never gets marks. The note is for the whole restore, so it may mark a file that had no deletes. That
+fails only jobs that began before the restore, and a changelog across it. It is one new field of the snapshot. Restores from before it have none.
+
+The restore sees only removals that are still on record. A job's load holds its snapshot for 25 hours, which keeps the record, and a job whose history has expired fails by itself. That leaves a job that has outlived
+its hold, and began at exactly the parent of the oldest listed snapshot. We did not try that.
+
+**A lead that was wrong.** `FileConflicts` refuses a commit for rows that came back only if it has exactly one snapshot. But the check runs only if `read_snapshot_id` is behind the head. Only the native commit route and
+compaction set that field, and both send one snapshot. An engine's transaction names the head as its base, and `AncestryTest` shows that the marks stop it.
 
 **Cost.** The rendering of a native commit or restore that changes delete files lists the partitions of those files, and so does the check of such a rewrite. Neither was timed. Engines' metadata tables show the marks
-in that one snapshot. After a restore, a rewrite of a partition's delete file can be refused in vain until the revived file is rewritten. No stored format changed.
+in that one snapshot. After a restore, a rewrite of a partition's delete file can be refused in vain until the revived file is rewritten.
 
 **Tests.** `AncestryTest`, for each kind of delete file, and `SparkIT#aRunningJobCannotUndoARestore`. `readsAndChangesATableThatWasRestoredOverADelete` has Spark and Trino read a snapshot with marks.

@@ -18,4 +18,4 @@ Iceberg's own catalogs.
 
 **Cost.** One more row read for each restore.
 
-**Tests.** `AncestryTest#aCommitThatARestoreBroughtBackIsRememberedPastExpiry`, `#aRestoreOfTheEmptyTableUndoesEveryWritersCommits`, `AncestryTest#aStreamingWriterFindsItsLastCommitThatNoRestoreUndid` and `#anUndoneCommitGetsNoStandIn`.
+**Tests.** `ShownHistoryTest#aCommitThatARestoreBroughtBackIsRememberedPastExpiry`, `#aRestoreOfTheEmptyTableUndoesEveryWritersCommits`, `ShownHistoryTest#aStreamingWriterFindsItsLastCommitThatNoRestoreUndid` and `#anUndoneCommitGetsNoStandIn`.

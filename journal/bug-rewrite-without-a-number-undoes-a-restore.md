@@ -7,9 +7,11 @@ and its deletes, and a restore brought the rows back. The rewrite then succeeded
 
 With `use-starting-sequence-number=false` no file need be emptied. After a SQL `UPDATE` of the file and a restore, the rewrite deleted restored rows again, or revived deleted ones.
 
-**Cause.** The restore revives the data file, so it has no marks, and Iceberg's rewrite checks only that the path is there. `Translation.requireNoRowsBroughtBack` is then the only guard.
-It takes the snapshot that the rewrite read from the sequence numbers of its new data files, and lets it land if there is no such file or number.
+**Cause.** The restore revives the data file, so it has no marks, and Iceberg's rewrite checks only that the path is there. A guard in `Translation` was then the only one.
+It took the snapshot that the rewrite read from the sequence numbers of its new data files, and let it land if there was no such file or number.
 
-**It is still open,** and no fix was tried. Such a rewrite could be refused if it removes a file that a restore revived, though that would also stop one that began after the restore.
+**Fix.** No rule on the server can be right, because a rebased commit does not say where its job began. Refusing every rewrite of a revived file would stop honest jobs for good.
+So revived files [get marks too](bug-engine-undoes-restore.md), and the guard in `Translation` is gone. It had also refused rewrites of files that never had a delete.
 
-**Test.** `AncestryTest#aRewriteThatWritesNoFileCannotLandOnARestoredOne` is expected to fail.
+**Tests.** In `AncestryTest`, `aRewriteThatWritesNoFileCannotLandOnARestoredOne`, `aTransactionWhoseRewriteDoesNotSayWhatItReadLandsOnlyIfItBeganAfterTheRestore` and
+`aRewriteLandsOnARestoredFileThatNeverHadDeletes` failed before the fix. `SparkIT#norOneThatRevivesItsFile` has stock Spark.

@@ -8,6 +8,12 @@ data file was running. Both succeeded, and the two rows were gone again. The job
 **Cause.** That `DELETE` copies a file's earlier deletes into its own, and looks only for removed data files. The marks show the file as removed, but for a `DELETE` Iceberg
 looks only in snapshots that are an `overwrite` or a `replace`. The snapshot is shown with the operation that its commit gave. The test of the marks took the delete back with a restore, which is an `overwrite`.
 
-**It is still open,** and no fix was tried. Engines could be shown such a snapshot as an `overwrite`.
+**Fix.** Engines are shown every snapshot that may have marks as an `overwrite`. The native routes still give the commit's own operation.
 
-**Test.** `AncestryTest#norAfterACommitThatIsCalledADeleteTookItBack` is expected to fail.
+An engine's own commit could take a delete back too, with `RowDelta.removeDeletes`, and had no marks at all. An engine's `overwrite` that leaves fewer deleted rows now gets them.
+Its appends and deletes do not, since Iceberg's writers drop dangling delete files in those by themselves.
+
+**Cost.** A snapshot's totals do not say whether its delete files went with their data files. So a native `delete` that removes both is shown as an `overwrite` too, and a stream that skips only deletes stops at it.
+The rendering of an engine's `overwrite` that drops a partition's delete file lists that partition. That was not timed.
+
+**Tests.** `AncestryTest#norAfterACommitThatIsCalledADeleteTookItBack` and `#norAfterAnEngineTookItBack`. Both failed before the fix.

@@ -6,4 +6,4 @@ So it sent its last batch again, got 400 because the table knew those files, and
 Giving the replacement its real parent would make a changelog with no start begin before it, with rows of other columns, and Iceberg's compatibility kit expects no parent. Instead the stand-ins that already carry writers' markers past expiry are now listed below a replacement too.
 They hold no files, so a changelog passes over them. The oldest has no parent here, since an engine that checks for conflicts since the beginning requires the walk to end on none. A table without streaming writers is shown as before.
 
-It costs one listed snapshot for each writer. `AncestryTest#aStreamingWriterFindsItsLastCommitBelowAReplacementWhereAChangelogStillBegins` shows it.
+It costs one listed snapshot for each writer. `ShownHistoryTest#aStreamingWriterFindsItsLastCommitBelowAReplacementWhereAChangelogStillBegins` shows it.

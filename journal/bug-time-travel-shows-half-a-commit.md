@@ -9,4 +9,4 @@ change logged commands and run ahead of the clock on a busy table.
 
 **Cost.** The `history` table of an engine omits the others. They are still in `snapshots`, and can be read by id.
 
-**Test.** `AncestryTest#aTimeNeverLeadsToTheMiddleOfACommit`.
+**Test.** `ShownHistoryTest#aTimeNeverLeadsToTheMiddleOfACommit`.

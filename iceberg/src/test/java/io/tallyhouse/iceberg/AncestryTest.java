@@ -38,13 +38,11 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Engines check for conflicts, resume and list changes by walking parents, so these must not mislead them. */
+/** An engine's job checks for conflicts by walking parents. It must not land on a data file whose deletes have changed. */
 class AncestryTest {
-    private static final String EPOCH = "spark.sql.streaming.epochId";
-    private static final String QUERY = "spark.sql.streaming.queryId";
-
     private final Lake lake = new Lake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "5"));
 
@@ -87,7 +85,7 @@ class AncestryTest {
         lake.commit(table, Operation.REPLACE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
         restore(1);
 
-        assertThatThrownBy(rewrite::commit).hasMessageContaining("brought back");
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("found new position delete");
         rewriteOf(file).commit();
     }
 
@@ -140,7 +138,7 @@ class AncestryTest {
         lake.commit(table, Operation.REPLACE, List.of(), List.of(file, deletes));
         restore(1);
 
-        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(rewrite::commit));
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("found new delete");
     }
 
     @Test
@@ -151,7 +149,7 @@ class AncestryTest {
         lake.commit(table, Operation.REPLACE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
         restore(1);
 
-        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(update::commit));
+        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
     }
 
     @Test
@@ -220,7 +218,71 @@ class AncestryTest {
         RowDelta delete = deleteThatCopies(earlier, file);
         lake.commit(table, Operation.DELETE, List.of(), List.of(earlier));
 
-        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(delete::commit));
+        assertThatThrownBy(delete::commit).hasMessageContaining("missing data files");
+    }
+
+    @Test
+    void norAfterAnEngineTookItBack() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile earlier = deleteFrom(file);
+        RowDelta delete = deleteThatCopies(earlier, file);
+        lake.engine(table).newRowDelta().removeDeletes(earlier).commit();
+
+        assertThatThrownBy(delete::commit).hasMessageContaining("missing data files");
+    }
+
+    @Test
+    void norAfterItsFileWasDeletedWholeAndRestored() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile earlier = deleteFrom(file);
+        RowDelta delete = deleteThatCopies(earlier, file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        restore(1);
+
+        assertThatThrownBy(delete::commit).hasMessageContaining("missing data files");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"file,false", "partition,false", "keys,false", "table,false", "file,true"})
+    void aTransactionWhoseRewriteDoesNotSayWhatItReadLandsOnlyIfItBeganAfterTheRestore(String scope, boolean isOfTag) {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).manageSnapshots().createTag("before", 1).commit();
+        DeleteFile deletes = deleteFrom(file, scope);
+        if (isOfTag) {
+            expireAll();
+        }
+        Transaction stale = appendAndRewrite(file);
+        lake.commit(table, Operation.REPLACE, List.of(), List.of(file, deletes));
+        restore(1);
+
+        assertThatThrownBy(stale::commitTransaction).hasMessageContaining("found new delete");
+        appendAndRewrite(file).commitTransaction();
+    }
+
+    @Test
+    void anUpdateThatSawNoDeleteCannotLandOnceItsFileHasComeBackWithOne() {
+        DataFile file = lake.append(table, 0);
+        DeleteFile deletes = deleteFrom(file);
+        restore(1);
+        OverwriteFiles update = updateOf(file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        restore(2);
+
+        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+        assertThat(Iterables.getOnlyElement(Lake.tasks(lake.engine(table).newScan())).deletes())
+                .extracting(DeleteFile::location)
+                .contains(deletes.location());
+    }
+
+    @Test
+    void aRewriteLandsOnARestoredFileThatNeverHadDeletes() {
+        DataFile file = lake.append(table, 0);
+        RewriteFiles rewrite = rewriteOf(file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        restore(1);
+
+        rewrite.commit();
+        assertThat(Lake.paths(lake.engine(table).newScan())).hasSize(1).doesNotContain(file.location());
     }
 
     @Test
@@ -249,168 +311,6 @@ class AncestryTest {
         assertThat(Lake.tasks(engine.newScan()))
                 .singleElement()
                 .satisfies(task -> assertThat(task.deletes()).isEmpty());
-    }
-
-    @Test
-    void aWindowOfTimeKeepsItsChangesAfterARestoreOverADelete() {
-        DataFile file = lake.append(table, 0);
-        lake.append(table, 1);
-        long second = lake.engine(table).currentSnapshot().timestampMillis();
-        deleteFrom(file);
-        restore(1);
-
-        assertThat(SnapshotUtil.oldestAncestorAfter(lake.engine(table), second).snapshotId())
-                .isEqualTo(2);
-    }
-
-    @Test
-    void anEngineExpiresOldSnapshotsAfterARestoreOverADelete() {
-        deleteFrom(lake.append(table, 0));
-        restore(1);
-        Table engine = lake.engine(table);
-        engine.expireSnapshots()
-                .expireOlderThan(Long.MAX_VALUE)
-                .retainLast(2)
-                .cleanupLevel(CleanupLevel.NONE)
-                .commit();
-
-        assertThat(SnapshotUtil.currentAncestorIds(engine)).containsExactly(3L, 2L);
-    }
-
-    @Test
-    void removingAFileWithItsDeletesKeepsTheHistoryWhole() {
-        DataFile file = lake.append(table, 0);
-        lake.append(table, 1);
-        DeleteFile deletes = deleteFrom(file);
-        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
-
-        assertThat(SnapshotUtil.currentAncestorIds(lake.engine(table))).containsExactly(4L, 3L, 2L, 1L);
-    }
-
-    @Test
-    void aRestoreOfTheEmptyTableUndoesEveryWritersCommits() {
-        writeEpoch("job", 0);
-        restore(0);
-
-        assertThat(lastEpoch("job")).isEmpty();
-    }
-
-    @Test
-    void aCommitThatARestoreBroughtBackIsRememberedPastExpiry() {
-        lake.append(table, 0);
-        writeEpoch("job", 1);
-        restore(1);
-        restore(2);
-        expireAll();
-
-        assertThat(lastEpoch("job")).contains("1");
-    }
-
-    @Test
-    void aRestoreOfDataFilesAloneIsAnOrdinaryChange() throws IOException {
-        lake.append(table, 0);
-        lake.append(table, 1);
-        restore(1);
-
-        assertThat(changes(lake.engine(table).newIncrementalChangelogScan().fromSnapshotExclusive(2)))
-                .singleElement()
-                .isInstanceOf(DeletedDataFileScanTask.class);
-    }
-
-    @Test
-    void aStreamingWriterFindsItsLastCommitThatNoRestoreUndid() {
-        writeEpoch("job", 0);
-        writeEpoch("job", 1);
-        restore(1);
-        assertThat(lastEpoch("job")).contains("0");
-
-        restore(2);
-        assertThat(lastEpoch("job")).contains("1");
-    }
-
-    @Test
-    void anUndoneCommitGetsNoStandIn() {
-        writeEpoch("kept", 4);
-        writeEpoch("undone", 0);
-        restore(1);
-        expireAll();
-
-        assertThat(lastEpoch("kept")).contains("4");
-        assertThat(lastEpoch("undone")).isEmpty();
-    }
-
-    @Test
-    void aStreamingWriterFindsItsLastCommitBelowAReplacementWhereAChangelogStillBegins() throws IOException {
-        writeEpoch("job", 7);
-        lake.memory.advance(Duration.ofSeconds(1));
-        DataFile file = lake.dataFile(table, 1);
-        TableOperations operations = EngineOperations.of(lake.engine(table));
-        TableMetadata base = operations.current();
-        Transaction replacement = Transactions.replaceTableTransaction(
-                "t",
-                operations,
-                base.buildReplacement(base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of()));
-        replacement.newAppend().appendFile(file).commit();
-        replacement.commitTransaction();
-
-        assertThat(lastEpoch("job")).contains("7");
-        Table engine = lake.engine(table);
-        assertThat(changes(engine.newIncrementalChangelogScan()))
-                .singleElement()
-                .isInstanceOfSatisfying(
-                        AddedRowsScanTask.class,
-                        task -> assertThat(task.file().location()).isEqualTo(file.location()));
-        assertThat(SnapshotUtil.oldestAncestor(engine).parentId()).isNull();
-        engine.newRewrite().deleteFile(file).addFile(lake.dataFile(table, 1)).commit();
-        engine.expireSnapshots()
-                .expireOlderThan(Long.MAX_VALUE)
-                .cleanupLevel(CleanupLevel.NONE)
-                .commit();
-        assertThat(lastEpoch("job")).contains("7");
-    }
-
-    @Test
-    void aStandInDoesNotMakeExpiredHistoryLookWhole() {
-        writeEpoch("job", 0);
-        long since = lake.engine(table).currentSnapshot().timestampMillis() + 1;
-        lake.memory.advance(Duration.ofSeconds(1));
-        expireAll();
-
-        assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(lake.engine(table), since))
-                .hasMessageContaining("Cannot find snapshot older than");
-    }
-
-    @Test
-    void noChangelogPassesOverRemovalsThatExpiredWithTheirParent() throws IOException {
-        DataFile file = lake.append(table, 0);
-        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 3)), List.of(file));
-        IntStream.range(0, 4).forEach(id -> lake.append(table, id));
-        lake.collectAfter(Duration.ofHours(1), table);
-        Table engine = lake.engine(table);
-
-        assertThatThrownBy(() -> changes(engine.newIncrementalChangelogScan().fromSnapshotExclusive(1)))
-                .hasMessageContaining("not a parent ancestor");
-        DeletedDataFileScanTask removal = Iterables.getOnlyElement(
-                Iterables.filter(changes(engine.newIncrementalChangelogScan()), DeletedDataFileScanTask.class));
-        assertThatThrownBy(() ->
-                        engine.io().newInputFile(removal.file().location()).newStream())
-                .isInstanceOf(NotFoundException.class);
-        assertThat(Lake.paths(engine.newScan().useSnapshot(2))).hasSize(1);
-    }
-
-    @Test
-    void aTimeNeverLeadsToTheMiddleOfACommit() {
-        DataFile file = lake.append(table, 0);
-        lake.memory.advance(Duration.ofSeconds(1));
-        Table engine = lake.engine(table);
-        Transaction overwrite = engine.newTransaction();
-        overwrite.newDelete().deleteFile(file).commit();
-        overwrite.newAppend().appendFile(lake.dataFile(table, 1)).commit();
-        overwrite.commitTransaction();
-
-        long now = engine.currentSnapshot().timestampMillis();
-        assertThat(Lake.paths(engine.newScan().asOfTime(now))).hasSize(1);
-        assertThat(Lake.paths(engine.newScan().asOfTime(now - 1))).containsExactly(file.location());
     }
 
     private DeleteFile deleteFrom(DataFile file) {
@@ -465,6 +365,18 @@ class AncestryTest {
                 .addFile(lake.dataFile(table, 0));
     }
 
+    private Transaction appendAndRewrite(DataFile file) {
+        Table engine = lake.engine(table);
+        Transaction both = engine.newTransaction();
+        both.newFastAppend().appendFile(lake.dataFile(table, 1)).commit();
+        both.newRewrite()
+                .validateFromSnapshot(engine.currentSnapshot().snapshotId())
+                .deleteFile(file)
+                .addFile(lake.dataFile(table, 0))
+                .commit();
+        return both;
+    }
+
     private void restore(long snapshotId) {
         lake.catalog.commits().restore(table, snapshotId, List.of());
     }
@@ -472,27 +384,5 @@ class AncestryTest {
     private void expireAll() {
         IntStream.range(0, 6).forEach(id -> lake.append(table, id));
         lake.collectAfter(Duration.ofDays(2), table);
-    }
-
-    private void writeEpoch(String query, int epoch) {
-        lake.engine(table)
-                .newAppend()
-                .appendFile(lake.dataFile(table, epoch))
-                .set(QUERY, query)
-                .set(EPOCH, Integer.toString(epoch))
-                .commit();
-    }
-
-    private Optional<String> lastEpoch(String query) {
-        return Streams.stream(SnapshotUtil.currentAncestors(lake.engine(table)))
-                .filter(snapshot -> Objects.equals(query, snapshot.summary().get(QUERY)))
-                .map(snapshot -> snapshot.summary().get(EPOCH))
-                .findFirst();
-    }
-
-    private static List<ChangelogScanTask> changes(IncrementalChangelogScan scan) throws IOException {
-        try (CloseableIterable<ChangelogScanTask> tasks = scan.planFiles()) {
-            return ImmutableList.copyOf(tasks);
-        }
     }
 }

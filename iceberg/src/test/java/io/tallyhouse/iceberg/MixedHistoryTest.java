@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
@@ -40,11 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random native and engine commits, loads and expiry. What Iceberg reads must be what a plain model holds. */
 class MixedHistoryTest {
-    private record State(Map<String, Long> sequenceByPath, boolean append, boolean restore) {}
+    private record State(Map<String, Long> sequenceByPath, boolean append, int restored) {}
 
     private final Lake lake = new Lake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "40"));
-    private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), false, false)));
+    private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), false, 0)));
     private final Map<String, ContentFile<?>> files = new HashMap<>();
     private Random random;
 
@@ -83,6 +84,7 @@ class MixedHistoryTest {
         int kind = data.isEmpty() ? random.nextInt(2) : random.nextInt(12);
         DataFile old = data.isEmpty() ? null : data.get(random.nextInt(data.size()));
         DataFile fresh = lake.dataFile(table, id);
+        long target = 0;
         switch (kind) {
             case 0, 2, 3, 4 -> lake.commit(table, Operation.APPEND, List.of(add(live, fresh, id)), List.of());
             case 1, 5 ->
@@ -110,7 +112,7 @@ class MixedHistoryTest {
                                 id))
                         .commit();
             case 10 -> {
-                long target = Math.max(1, id - 1 - random.nextInt(10));
+                target = Math.max(1, id - 1 - random.nextInt(10));
                 lake.catalog.commits().restore(table, target, List.of());
                 live = new TreeMap<>(states.get((int) target).sequenceByPath());
             }
@@ -125,7 +127,7 @@ class MixedHistoryTest {
         if (kind == 7 || kind == 8 || kind == 1 || kind == 5 || kind == 9) {
             forgetDeletesThatTheEngineDropped(live);
         }
-        states.add(new State(live, kind <= 5, kind == 10));
+        states.add(new State(live, kind <= 5, (int) target));
     }
 
     private RewriteFiles rewrite() {
@@ -165,7 +167,7 @@ class MixedHistoryTest {
                     .containsExactlyInAnyOrderElementsOf(onlyIn(id, id - 1));
             if (snapshot != oldest) {
                 assertThat(locations(changes.removedDataFiles(), changes.removedDeleteFiles()))
-                        .containsExactlyInAnyOrderElementsOf(Sets.union(onlyIn(id - 1, id), markedAsRemoved(id)));
+                        .containsExactlyInAnyOrderElementsOf(Sets.union(onlyIn(id - 1, id), Sets.union(markedAsRemoved(id), markedAsRevived(id))));
             }
         }
         List<String> appended = new ArrayList<>();
@@ -179,7 +181,7 @@ class MixedHistoryTest {
 
     /** The data files that stay while an equality delete of theirs goes, or comes back. */
     private Set<String> markedAsRemoved(int id) {
-        if (!states.get(id).restore()) {
+        if (states.get(id).restored() == 0) {
             return Set.of();
         }
         Map<String, Long> sequences = new HashMap<>(states.get(id - 1).sequenceByPath());
@@ -193,6 +195,17 @@ class MixedHistoryTest {
                                         && deletes.specId() == data.specId()
                                         && deletes.partition().equals(data.partition())
                                         && sequences.get(other) > sequences.get(path)));
+    }
+
+    /** The data files that a restore brings back, if the table has had other delete files since the restored snapshot. */
+    private Set<String> markedAsRevived(int id) {
+        int restored = states.get(id).restored();
+        boolean hadOtherDeletes = restored > 0
+                && IntStream.range(restored, id)
+                        .mapToObj(later -> Sets.union(onlyIn(later, restored), onlyIn(restored, later)))
+                        .flatMap(Set::stream)
+                        .anyMatch(path -> files.get(path) instanceof DeleteFile);
+        return Sets.filter(onlyIn(id, id - 1), path -> hadOtherDeletes && files.get(path) instanceof DataFile);
     }
 
     private static Map<String, Long> read(Table engine, Snapshot snapshot) {

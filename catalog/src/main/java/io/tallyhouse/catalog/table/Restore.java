@@ -14,6 +14,7 @@ import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.SnapshotView;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
@@ -99,6 +100,7 @@ final class Restore {
                 .addAllKeys(keys)
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.OVERWRITE)
+                        .setView(SnapshotView.newBuilder().setRevivesWithOtherDeletes(files.revivesWithOtherDeletes()))
                         .putSummary(Summaries.RESTORED_ID, Long.toString(restored.getId())))
                 .build();
     }

@@ -46,6 +46,7 @@ final class RestoredFiles {
     private final Totals.Builder removed = Totals.newBuilder();
     private final Set<Integer> specIds = new TreeSet<>();
     private final Map<Integer, Long> newestDataBySpec = new HashMap<>();
+    private boolean deletesWentSince;
 
     RestoredFiles(Tables tables, TableId table, Snapshot restored, Head head) {
         this.tables = tables;
@@ -71,16 +72,17 @@ final class RestoredFiles {
     /** Returns whether the changes leave the head with the snapshot's totals. */
     boolean addTo(Parts parts) {
         BitSet inBoth = new BitSet();
-        changes(ChangeScan.Direction.REMOVED, true)
-                .filter(file -> file.getAddedSnapshot() <= restored.getId())
-                .forEach(file -> {
-                    int place = Arrays.binarySearch(gained, hash(file));
-                    if (place >= 0) {
-                        inBoth.set(place);
-                    } else {
-                        revive(file, parts);
-                    }
-                });
+        changes(ChangeScan.Direction.REMOVED, true).forEach(file -> {
+            deletesWentSince |= file.getKind() != FileKind.DATA;
+            if (file.getAddedSnapshot() <= restored.getId()) {
+                int place = Arrays.binarySearch(gained, hash(file));
+                if (place >= 0) {
+                    inBoth.set(place);
+                } else {
+                    revive(file, parts);
+                }
+            }
+        });
         gainedFiles().forEach(file -> {
             int place = Arrays.binarySearch(gained, hash(file));
             if (place >= 0 && !inBoth.get(place)) {
@@ -90,6 +92,11 @@ final class RestoredFiles {
         });
         return FileTotals.after(head.getTotals(), added.build(), removed.build())
                 .equals(restored.getTotals());
+    }
+
+    /** Whether data files come back, and some snapshot since the restored one had other delete files than that. */
+    boolean revivesWithOtherDeletes() {
+        return added.getDataFiles() > 0 && (deletesWentSince || removed.getDeleteFiles() > 0);
     }
 
     /** Those of the files that come back. */

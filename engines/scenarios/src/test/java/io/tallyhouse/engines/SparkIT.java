@@ -119,6 +119,34 @@ class SparkIT extends BatchEngineContract<Spark> {
         assertThat(engine.rows("restored")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 3));
     }
 
+    @Test
+    void norOneThatRevivesItsFile() {
+        Table table = lake.create(
+                "revived",
+                Map.of(
+                        "compaction.enabled", "false",
+                        "write.delete.mode", "merge-on-read",
+                        "write.delete.isolation-level", "snapshot",
+                        "write.update.isolation-level", "snapshot"));
+        table.append(Events.rows(1, 2, 3, 4));
+        engine.sql("DELETE FROM revived WHERE id = 4");
+        Runnable emptyAndRestore = () -> {
+            table.restore(0);
+            table.restore(1);
+        };
+        String unnumbered = REWRITE.replace("map(", "map('use-starting-sequence-number', 'false', ");
+
+        for (String job :
+                List.of("UPDATE %s SET name = 'updated' WHERE id = 1", "DELETE FROM %s WHERE id = 1", unnumbered)) {
+            table.restore(2);
+            assertThatThrownBy(() -> engine.sqlOvertakenBy(emptyAndRestore, job, "revived"))
+                    .hasMessageContaining("Cannot commit");
+            assertThat(engine.rows("revived")).isEqualTo(events(1, 4));
+        }
+        engine.sql("DELETE FROM revived WHERE id = 4");
+        assertThat(engine.rows("revived")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 3));
+    }
+
     @ParameterizedTest
     @CsvSource({"avro,gzip", "orc,zlib", "orc,zstd", "orc,snappy", "orc,lz4"})
     void aFileOfAColumnsFormerTypeIsRefusedInEachFormat(String format, String codec) {

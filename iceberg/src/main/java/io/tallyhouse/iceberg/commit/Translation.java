@@ -95,7 +95,6 @@ final class Translation {
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
-            commit.getSnapshotsList().forEach(this::requireNoRowsBroughtBack);
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
         }
         if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
@@ -115,24 +114,6 @@ final class Translation {
     /** An engine sends a merge or an upsert that matched no row as an append. A stream's rows do not depend on the table. */
     private static boolean mayBeUpsert(SnapshotDraft draft) {
         return draft.getOperation() == Operation.APPEND && draft.getWriterId().isEmpty();
-    }
-
-    /** A rewrite's files carry the sequence number that it read at, which is all that a rebased commit tells of that. */
-    private void requireNoRowsBroughtBack(SnapshotDraft draft) {
-        if (draft.getOperation() != Operation.REPLACE) {
-            return;
-        }
-        long read = draft.getAddList().stream()
-                .filter(file -> file.getKind() == FileKind.DATA && file.getDataSequenceNumber() != 0)
-                .mapToLong(FileEntry::getDataSequenceNumber)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        if (listing.line().reversed().stream()
-                .takeWhile(later -> later.id() > read)
-                .anyMatch(later -> later.lineage().bringsBackRows())) {
-            throw Failure.CONFLICT.because(
-                    "rows were brought back after snapshot %d, which the rewrite read".formatted(read));
-        }
     }
 
     private Optional<DefinitionEdit> editDefinition(DefinitionChange.Builder change, NewSnapshots snapshots) {

@@ -34,7 +34,7 @@ public record ListedSnapshot(
 
     static ListedSnapshot of(TableId table, Snapshot snapshot, String listPath) {
         Map<String, String> summary = Summaries.of(snapshot);
-        summary.put("operation", Summaries.operation(snapshot));
+        summary.put("operation", Lineage.shownOperation(snapshot));
         String object = JsonUtil.generate(
                 json -> {
                     json.writeStartObject();

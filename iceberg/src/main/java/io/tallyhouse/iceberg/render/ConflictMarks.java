@@ -27,9 +27,10 @@ import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.io.OutputFile;
 
 /**
- * A running job looks for conflicts among new delete files and removed data files. It would miss a delete file that went, or
- * came back with its old number, and undo that change. So the list of such a snapshot, and no later one, has marks that change
- * no row: each affected data file is also shown as removed, and its partition gains a position delete of no file.
+ * A running job looks for conflicts among new delete files and removed data files. It would miss a delete file that went or
+ * came back with its old number, or a data file that came back with other deletes, and undo that change. Only the job knows
+ * where it began. So the list of such a snapshot, and no later one, has marks that change no row: each affected data file is also
+ * shown as removed, and its partition gains a position delete of no file.
  */
 public final class ConflictMarks {
     /** Begins the names of the delete file and of the manifests that list it. */
@@ -68,11 +69,9 @@ public final class ConflictMarks {
 
     void write(Supplier<OutputFile> newFile, Consumer<FileEntry> showRemoved, Consumer<FileEntry> showAdded) {
         Set<PartitionId> partitions = new LinkedHashSet<>();
-        changes.targetsIn(snapshot.getId()).forEach(changedDeletes(), (data, _) -> {
-            if (data.getAddedSnapshot() < snapshot.getId()) {
-                showRemoved.accept(data);
-                partitions.add(DeleteScope.partitionOf(data));
-            }
+        forEachAffected(data -> {
+            showRemoved.accept(data);
+            partitions.add(DeleteScope.partitionOf(data));
         });
         if (!partitions.isEmpty()) {
             FileEntry.Builder mark = deleteOfNoFile(newFile.get());
@@ -84,6 +83,22 @@ public final class ConflictMarks {
                         .setPartition(partition.getPartition())
                         .build());
             }
+        }
+    }
+
+    private void forEachAffected(Consumer<FileEntry> action) {
+        long id = snapshot.getId();
+        changes.targetsIn(id).forEach(changedDeletes(), (data, _) -> {
+            if (data.getAddedSnapshot() < id) {
+                action.accept(data);
+            }
+        });
+        if (snapshot.getView().getRevivesWithOtherDeletes()) {
+            changes.forEach(ChangeScan.Direction.ADDED, id - 1, id, revived -> {
+                if (revived.getKind() == FileKind.DATA) {
+                    action.accept(revived.toBuilder().clearColumns().build());
+                }
+            });
         }
     }
 
