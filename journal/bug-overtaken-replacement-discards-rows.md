@@ -17,17 +17,27 @@ counts as a change. The commit is then a compare-and-swap on the head that was c
 A replacement with no snapshot removes `main` only if the table that it loaded had one. If not, it used to pass for a change of schema and keep the rows that had overtaken it. It now gets the same 409, as
 `EmptyReplacementIT#isRefusedIfTheTableWasEmpty` shows.
 
-## What is still open
-If that table did have rows, the replacement takes effect at its commit, and `EmptyReplacementIT#isRefusedIfTheTableHadRows` is expected to fail. We went through Iceberg's client for anything that tells of the load.
+## A replacement with no snapshot, of a table with rows
+This still took effect at its commit, and we had argued that it had no fix. We went through Iceberg's client for anything that tells of the load.
 
 | sign | why it does not serve |
 |---|---|
 | The request | `UpdateRequirements.forReplaceTable` asserts only the UUID and the highest ids. An overtaken request has the same body as a fresh one. |
-| The sender's last load | The client loads the table again just before it commits. |
+| The sender's last load | The client loads the table again just before it commits, and may reach another node each time. |
 | A 409 if the table changed a moment ago | The client sends the same request again, which then lands. Refusing for longer would refuse an `INSERT` followed by a `REPLACE`. |
 | A token for each load, which the commit would bring back | Clients would keep and renew a session for each snapshot that they load. Not built. |
 
-Refusing every such replacement of a table with rows would stop plain use. The statement reads no rows, so its result is that of running it at its commit, and the rows stay in the history.
+Refusing every such replacement of a table with rows would stop plain use.
+
+We had missed that the client's HTTP library keeps cookies. The client also begins each replacement by asking whether a view has the name. So that 404 sets a cookie, the next load of the table
+writes its snapshot into it, and the commit brings it back to whichever node it reaches. The rule above then applies. The server keeps nothing, and the cookie is no credential.
+
+A cookie for every load would be overwritten by the client's later loads, and a client that lists many tables would hold one for each. So only that load sets it, and tables share 16 names.
+
+The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, if an hour passes, or if the same client meanwhile asks for a view of that name or of one that shares its cookie.
+The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history.
+
+`EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send up to 1 KB of cookies.
 
 ## The cost
 An engine's replacement of a busy table needs a gap between commits. So did SQL's `CREATE OR REPLACE TABLE`, which then [starved](bug-sql-replacement-starves.md). An overtaken replacement reads the later snapshots' rows.

@@ -3,39 +3,22 @@ package io.tallyhouse.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
-import org.apache.iceberg.AddedRowsScanTask;
-import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.DeletedDataFileScanTask;
-import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.IncrementalChangelogScan;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
-import org.apache.iceberg.Transactions;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -269,7 +252,8 @@ class AncestryTest {
         restore(2);
 
         assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
-        assertThat(Iterables.getOnlyElement(Lake.tasks(lake.engine(table).newScan())).deletes())
+        assertThat(Iterables.getOnlyElement(Lake.tasks(lake.engine(table).newScan()))
+                        .deletes())
                 .extracting(DeleteFile::location)
                 .contains(deletes.location());
     }

@@ -167,7 +167,8 @@ class MixedHistoryTest {
                     .containsExactlyInAnyOrderElementsOf(onlyIn(id, id - 1));
             if (snapshot != oldest) {
                 assertThat(locations(changes.removedDataFiles(), changes.removedDeleteFiles()))
-                        .containsExactlyInAnyOrderElementsOf(Sets.union(onlyIn(id - 1, id), Sets.union(markedAsRemoved(id), markedAsRevived(id))));
+                        .containsExactlyInAnyOrderElementsOf(
+                                Sets.union(onlyIn(id - 1, id), Sets.union(markedAsRemoved(id), markedAsRevived(id))));
             }
         }
         List<String> appended = new ArrayList<>();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
@@ -22,23 +21,16 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.DeletedDataFileScanTask;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
-import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.IncrementalChangelogScan;
-import org.apache.iceberg.OverwriteFiles;
-import org.apache.iceberg.RewriteFiles;
-import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
 import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Engines resume and list changes by walking parents, so these must not mislead them. */
 class ShownHistoryTest {
@@ -222,7 +214,10 @@ class ShownHistoryTest {
     }
 
     private DeleteFile deleteFrom(DataFile file) {
-        DeleteFile deletes = lake.deleteFile(table, file).ofPositionDeletes().withReferencedDataFile(file.location()).build();
+        DeleteFile deletes = lake.deleteFile(table, file)
+                .ofPositionDeletes()
+                .withReferencedDataFile(file.location())
+                .build();
         lake.commit(table, Operation.DELETE, List.of(deletes), List.of());
         return deletes;
     }

@@ -79,11 +79,12 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                                 ? Json.write(listing::writeReferencedMetadata)
                                 : iceberg.loader().metadataJson(listing),
                         access(request.client(), listing, true, now));
-        return response.header("ETag", tag);
+        return new ReplacementCookie(request).noteLoad(response.header("ETag", tag), listing.snapshotId());
     }
 
     Response commit(Request request) {
-        CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey());
+        CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
+                .afterLoading(new ReplacementCookie(request).loadedSnapshotId());
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);

@@ -13,6 +13,7 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.iceberg.ReplacementCookie;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
@@ -47,7 +48,8 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
     private Response exists(Request request, Kind kind) {
         TableName name = request.tableName();
         if (names.find(request.tenant(), kind, name).isEmpty()) {
-            throw kind.missing(name);
+            Response missing = Response.error(kind.missing(name));
+            return kind == Kind.VIEW ? new ReplacementCookie(request).awaitLoad(missing) : missing;
         }
         return Response.noContent();
     }

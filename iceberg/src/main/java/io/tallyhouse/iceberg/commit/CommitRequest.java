@@ -25,10 +25,22 @@ import org.apache.iceberg.UpdateRequirement.AssertTableUUID;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 
-/** An engine's commit, with what can be told about it without looking at the table. */
-public record CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
+/**
+ * An engine's commit, with what can be told about it without looking at the table.
+ *
+ * @param loadedId the snapshot at which the sender's last replacement of the table began, if that is known
+ */
+public record CommitRequest(
+        List<UpdateRequirement> requirements,
+        List<MetadataUpdate> updates,
+        List<RequestKey> keys,
+        Optional<Long> loadedId) {
     private static final int MAX_UPDATES = 100_000;
     private static final int MAX_SNAPSHOTS = 100;
+
+    public CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
+        this(requirements, updates, keys, Optional.empty());
+    }
 
     /**
      * Only Java sends a request key. So a commit also gets one from its last snapshot's id and manifest list, and the
@@ -49,6 +61,10 @@ public record CommitRequest(List<UpdateRequirement> requirements, List<MetadataU
             keys.add(key("iceberg-create", UpdateTableRequestParser.toJson(parsed)));
         }
         return new CommitRequest(parsed.requirements(), parsed.updates(), List.copyOf(keys));
+    }
+
+    public CommitRequest afterLoading(Optional<Long> snapshotId) {
+        return new CommitRequest(requirements, updates, keys, snapshotId);
     }
 
     public boolean createsTable() {

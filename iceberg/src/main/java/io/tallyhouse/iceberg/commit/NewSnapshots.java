@@ -61,13 +61,10 @@ final class NewSnapshots {
                 ? Math.max(
                         0, listing.lastSequenceNumber() + 1 - added.getFirst().sequenceNumber())
                 : 0;
-        // A replacement that has no snapshot removes "main", unless the table that it loaded had none.
-        boolean loadedNoSnapshot = added.isEmpty() && !removesMain && request.replacesAnyHead();
-        if ((overtakenBy > 0 || loadedNoSnapshot)
-                && !request.discardsLaterRows()
-                && new LaterSnapshots(tables, listing)
-                        .mayHaveChangedRows(
-                                loadedNoSnapshot ? 0 : added.getFirst().sequenceNumber() - 1)) {
+        if (!request.discardsLaterRows()
+                && loadedByReplacement(request)
+                        .filter(new LaterSnapshots(tables, listing)::mayHaveChangedRows)
+                        .isPresent()) {
             throw Failure.CONFLICT.because(
                     "Requirement failed: branch main has changed: rows were committed while the replacement was being written");
         }
@@ -120,6 +117,18 @@ final class NewSnapshots {
             drafts.add(replacing(draft));
         }
         return drafts;
+    }
+
+    /** The snapshot at which a replacement began, if it is known and may not be the head. */
+    private Optional<Long> loadedByReplacement(CommitRequest request) {
+        if (overtakenBy > 0) {
+            return Optional.of(added.getFirst().sequenceNumber() - 1);
+        }
+        if (!added.isEmpty() || !request.replacesAnyHead()) {
+            return Optional.empty();
+        }
+        // With no snapshot of its own it removes "main", unless the table that it loaded had none.
+        return removesMain ? request.loadedId().filter(_ -> request.setsWholeDefinition()) : Optional.of(0L);
     }
 
     /** A snapshot whose id is its sequence number could not keep that id. */

@@ -12,8 +12,6 @@ import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;

@@ -15,11 +15,7 @@ import org.apache.iceberg.DataOperations;
  * @param needsListedParent whether no engine may walk to it from a parent that is not listed
  * @param hasWriterMarker whether a streaming writer made it
  */
-public record Lineage(
-        long parentId,
-        OptionalLong restoredId,
-        boolean needsListedParent,
-        boolean hasWriterMarker) {
+public record Lineage(long parentId, OptionalLong restoredId, boolean needsListedParent, boolean hasWriterMarker) {
     static Lineage of(Snapshot snapshot) {
         OptionalLong restoredId = Summaries.restoredId(snapshot);
         boolean hasWriterMarker = snapshot.getSummaryMap().keySet().stream().anyMatch(WriterKeys::isOne);
@@ -27,15 +23,15 @@ public record Lineage(
         boolean removesRows = snapshot.getOperation() != Operation.REPLACE
                 && snapshot.getRemoved().getDataFiles() > 0;
         long parentId = snapshot.getView().getReplacesTable() ? 0 : SnapshotIds.parent(snapshot);
-        return new Lineage(
-                parentId, restoredId, removesRows || changesDeletesUnseen(snapshot), hasWriterMarker);
+        return new Lineage(parentId, restoredId, removesRows || changesDeletesUnseen(snapshot), hasWriterMarker);
     }
 
     /** Whether a data file that a job may have read has other deletes now, and no new delete file shows it. */
     public static boolean changesDeletesUnseen(Snapshot snapshot) {
         boolean revivesDeletes = Summaries.restoredId(snapshot).isPresent()
                 && snapshot.getAdded().getDeleteFiles() > 0;
-        boolean keepsData = snapshot.getTotals().getDataFiles() > snapshot.getAdded().getDataFiles();
+        boolean keepsData =
+                snapshot.getTotals().getDataFiles() > snapshot.getAdded().getDataFiles();
         return snapshot.getView().getRevivesWithOtherDeletes()
                 || ((takesBackDeletes(snapshot) || revivesDeletes) && keepsData);
     }
@@ -48,8 +44,10 @@ public record Lineage(
     /** An engine's commit often drops delete files that it replaces, or that apply to nothing. */
     private static boolean takesBackDeletes(Snapshot snapshot) {
         return snapshot.getAlias() == 0
-                ? snapshot.getOperation() != Operation.REPLACE && snapshot.getRemoved().getDeleteFiles() > 0
-                : snapshot.getOperation() == Operation.OVERWRITE && deletes(snapshot.getRemoved()) > deletes(snapshot.getAdded());
+                ? snapshot.getOperation() != Operation.REPLACE
+                        && snapshot.getRemoved().getDeleteFiles() > 0
+                : snapshot.getOperation() == Operation.OVERWRITE
+                        && deletes(snapshot.getRemoved()) > deletes(snapshot.getAdded());
     }
 
     private static long deletes(Totals totals) {

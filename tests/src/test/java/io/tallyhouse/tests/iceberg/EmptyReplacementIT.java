@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
@@ -51,9 +50,34 @@ class EmptyReplacementIT {
         Transaction overtaken = replacement();
         table.append(Events.rows(2));
 
-        KnownBug.stillFails(
-                "to raise a throwable",
-                () -> assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class));
+        assertThatThrownBy(overtaken::commitTransaction)
+                .isInstanceOf(CommitFailedException.class)
+                .hasMessageContaining("rows were committed");
+        assertThat(Events.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+        replacement().commitTransaction();
+        assertThat(Events.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void isRefusedThoughItsClientHasLoadedTheNewRowsSince() {
+        table.append(Events.rows(1));
+        Transaction overtaken = replacement();
+        table.append(Events.rows(2));
+        catalog.loadTable(table.name());
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Events.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void landsOverRowsThatCameBeforeItBegan() {
+        table.append(Events.rows(1));
+        replacement().commitTransaction();
+        catalog.loadTable(table.name());
+        table.append(Events.rows(2));
+
+        replacement().commitTransaction();
+        assertThat(Events.readIds(table)).isEmpty();
     }
 
     private Transaction replacement() {
