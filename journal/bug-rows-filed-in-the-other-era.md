@@ -16,4 +16,16 @@ Only a rewrite can cure it, and compaction does not split a file between partiti
 
 We looked again at having compaction do it, and built nothing. It visits only partitions that have changed, so it would need a stored cursor over every old table. The shard lets a rewrite pass an equality delete because the rows stay in their
 partition, so a move would need a new rule there too. And an engine would still miss the rows until that turn, and for good in earlier snapshots. Refusing to render such a snapshot would shut engines out of the whole table for one row.
- `MixedErasTest#soDoesAnEngineThatReadsManifests` is expected to fail.
+
+We then tried four ways of showing the file, on Iceberg's Java reader. The table had the mixed file, an equality delete in its partition, and a file in another partition. Each way found the misfiled row.
+
+| what engines are shown | what went wrong |
+|---|---|
+| The file under a spec with no fields | The delete no longer reached it. |
+| Its spec with the transform `void` | The delete also reached the other partition. |
+| Its spec with an unknown transform | The delete no longer reached it. |
+| Its spec with a source column that does not exist | The scan was right. But no engine can work out a partition of that spec, so writers would need a second one, and an upsert's deletes under it would miss the old rows. We did not run that, or any other reader. |
+
+Each trades a missed row for a wrong one, so none was built.
+
+`MixedErasTest#soDoesAnEngineThatReadsManifests` is expected to fail.

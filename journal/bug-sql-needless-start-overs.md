@@ -15,6 +15,7 @@ move them.
 
 **Still open.** If rows have also been appended within its filter, it starts over as before: once the evidence has expired, nothing says whether a
 new file came from a blind append or from an edit. Asking every 30 s would narrow that, but not close it for the short retentions at which it shows.
+Passing over the files that are newer than the table's last edit would not be safe. A rewrite can put an edit's rows into such a file, and an engine's may give it a new sequence number, as an append does.
 
 The second is not fixed, and we wrote no code for it. The appended files could be listed and carried over only where the new columns and partitioning can read
 them, and the commit would still have to win the head from a writer that never rests. Pausing writers from the read until the commit
