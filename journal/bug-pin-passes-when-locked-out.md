@@ -1,11 +1,13 @@
-# `pin` passes an ended pin if its tenant is locked out (open)
+# `pin` passed an ended pin if its tenant was locked out
 
 **Found by** an independent tester (a model), on the [fix for commands that passed without looking](bug-commands-passed-without-looking.md).
 
-**How it shows.** While the command ran, an operator ended its pin and then suspended or deleted the tenant. `pin` exited with 0. With only the pin ended, it exited with 1.
+**How it showed.** While the command ran, an operator ended its pin and then suspended or deleted the tenant. `pin` exited with 0. With only the pin ended, it exited with 1.
 
-**Cause.** When its last renewal gets 401 or 403, `Pin.confirmHeld` falls back on the lease that the renewal before gave. By the code, it does so too when no node answers.
+**Cause.** When its last renewal got 401 or 403, or no node answered, `Pin.confirmHeld` fell back on the lease that the renewal before gave.
 
-**Fix.** None has been tried. `pin` could report an unknown outcome when it cannot ask.
+**Fix.** Only a renewal confirms a pin.
 
-**Test.** `CommandOutcomesIT#pinDoesNotPassAnEndedPinOfASuspendedTenant` is expected to fail.
+**Cost.** `pin` exits with 1 if the tenant is suspended or the cluster is out of reach when the command ends, even if the pin did hold.
+
+**Test.** `CommandOutcomesIT#pinDoesNotPassAnEndedPinOfASuspendedTenant` failed before the fix.

@@ -1,12 +1,16 @@
-# A resent change of retention lands on the name's next tenant (open)
+# A resent change of retention landed on the name's next tenant
 
 **Found by** an independent tester (a model), on the [fix for resent changes to tenants](bug-resent-deletion-takes-the-next-tenant.md).
 
-**How it shows.** A keyed change to keep one snapshot succeeded. The tenant was deleted, another took its name, and the request was sent again. The new tenant got that
+**How it showed.** A keyed change to keep one snapshot succeeded. The tenant was deleted, another took its name, and the request was sent again. The new tenant got that
 retention, and its table's first snapshot expired within 20 s. A request that was first answered 404 did the same once the tenant existed.
 
-**Cause.** `Tenants.setRetention` looks the name up for each copy, and keeps the key in that tenant's home shard. The key ends with the tenant, and a 404 keeps none.
+**Cause.** `Tenants.setRetention` looked the name up for each copy, and kept the key in that tenant's home shard. The key ended with the tenant, and a 404 kept none.
+An operator's requests to create, rotate and revoke a credential found their tenant in the same way.
 
-**Fix.** None has been tried. The registry could keep, under the key, which tenant had the name, or that none did.
+**Fix.** The registry's command `bind_tenant` keeps, under the key, which tenant had the name, or that none did. All four requests go to that tenant, and get 403 once it is deleted.
 
-**Test.** `ResendsIT#aResentChangeOfRetentionSparesTheNextTenantOfItsName` is expected to fail. The case of the 404 has no test.
+**Cost.** One more log entry and row in the registry for each such keyed request.
+
+**Tests.** `ResendsIT#aResentChangeOfRetentionSparesTheNextTenantOfItsName` failed before the fix. `#aChangeOfRetentionThatFoundNoTenantSparesOneThatIsMadeLater` and
+`#anOperatorsResendGetsNoCredentialOfTheNextTenantOfItsName` were run only after it.

@@ -16,15 +16,18 @@ was taken to hold for every copy, but the first copy's pin let it outlive the ca
 that is at fault, or a kept 413 would have failed the whole batch. A post with `create=true` keeps the same refusals at the home shard.
 `Failure.settlesKey`, which clients use, is unchanged, since a 410 for an old key or a 413 for a long body still settles nothing.
 
-## What stays open
-A 404 for the table itself is not kept. If a table is renamed, a resend gets 404, and the table gets its name back, a stalled copy can still land.
-The name is not part of a fingerprint, so keeping that refusal as the others are kept would also shut out a sender that follows the rename with the same key.
-A refusal kept by name would avoid that, but a client in doubt takes no 404 for settled, so it could never get an answer once the name was back.
-That was judged worse, from the code, and not built. The manual says which refusals are final.
+## A 404 for the table itself
+If a table was renamed, a resend got 404, and the table got its name back, a stalled copy could still land. The name is not part of a fingerprint,
+so keeping that refusal as the others are kept would also shut out a sender that follows the rename with the same key. A 404 that is kept by name
+was first rejected too, since a client in doubt takes no 404 for settled, and would never get an answer.
+
+So the table keeps a 400 under the name that was sent, which applies only while it has that name. Once that 400 has been given, it is kept under all names,
+as every 400 is. A post or an engine's change without a UUID means whichever table has the name, and its 404 still settles nothing: the manual tells its sender
+to make the table and send it again.
 
 ## The cost
 One log entry and one row for each such refusal of a keyed request. The same bytes then need a new key.
 
 ## The tests
 `RefusalsTest#aRestoreThatHasPinnedItsSnapshotDoesNotLandOnceItsResendWasRefused` and `BatchingTest#aPostThatWasTooLargeStaysRefusedAndFailsNoOtherInItsBatch`
-failed before the fix. `RefusalsTest#aRestoreThatFoundNoTableDoesNotLandOnceTheTableHasItsNameBack` is expected to fail.
+failed before the fix. So did `RefusalsTest#aRestoreThatFoundNoTableDoesNotLandOnceTheTableHasItsNameBack` and `#aCommitThatIsRefusedOnceTheNameIsBackStaysRefusedUnderAnyName`.

@@ -11,7 +11,8 @@ The review does not compare retention.
 **Fix.** A table shard that keeps another retention than it was sent answers with its version. The home then passes that version, by the command `pass_retention_version`, and sends its retention again.
 The review ends by sending every tenant's retention in this way, so tables keep what the tenant is shown. The first plan was to let the version follow the clock, but one wrong clock would then have brought the bug back, also after a rebuild.
 
-**Cost.** A review writes one command for each shard of each tenant, which was not measured. A change of retention that the home has lost is undone in all shards, even if it kept more.
+**Cost.** A review writes one command for each shard of each tenant, which was not measured. A change of retention that the home has lost was undone in all shards, even if it kept more, which was [fixed later](bug-review-shortens-retention.md).
 
 **Tests.** `ReviewTest#aRetentionThatIsSetAfterABackupReachesAShardWhoseCopyWasLater` and `#aReviewGivesEveryShardTheRetentionThatTheHomeShows`.
+`#aRetentionThatIsSetAfterABackupAndItsReviewReachesThatShardToo` has the tester's own sequence.
 The tester's script passed in one run after the fix.

@@ -71,9 +71,9 @@ public final class Pin implements AutoCloseable {
         return closed.getCount() > 0 && System.nanoTime() - renewedAtNanos < lease.toNanos();
     }
 
-    /** As {@link #isHeld}, after asking the cluster, since someone else may have ended it since the last renewal. */
+    /** True only if the cluster says that it still holds, since someone else may have ended it since the last renewal. */
     public boolean confirmHeld() {
-        return (isHeld() && tryToRenew()) || isHeld();
+        return isHeld() && tryToRenew();
     }
 
     public FileListing files() {

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.gateway.routes.EventRoutes;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
@@ -145,11 +144,38 @@ class RefusalsTest extends GatewayTestBase {
         restore.get().refused(404, "does not exist");
         acme.rename("away", "t").ok();
 
-        wakeFirstCopy.get();
+        wakeFirstCopy.get().refused(400, "use a new key");
+        assertThat(table.files("")).containsExactlyInAnyOrder("a", "b");
+    }
 
-        KnownBug.stillFails(
-                "rolled back",
-                () -> assertThat(table.files("")).as("rolled back").containsExactlyInAnyOrder("a", "b"));
+    @Test
+    void aCommitThatFoundNoTableMayFollowTheRenameWithItsKey() {
+        String body = table.body("append", table.file("a", ""), "");
+        acme.rename("t", "away").ok();
+        commit("k", body).refused(404, "does not exist");
+
+        acme.caller
+                .keyed("k")
+                .post(acme.prefix + "/namespaces/ns/tables/away/commits", body)
+                .ok();
+
+        acme.rename("away", "t").ok();
+        assertThat(commit("k", body).snapshotId()).isOne();
+    }
+
+    @Test
+    void aCommitThatIsRefusedOnceTheNameIsBackStaysRefusedUnderAnyName() {
+        String body = table.body("append", table.file("a", ""), "");
+        acme.rename("t", "away").ok();
+        commit("k", body).refused(404, "does not exist");
+        acme.rename("away", "t").ok();
+        commit("k", body).refused(400, "use a new key");
+        acme.rename("t", "away").ok();
+
+        acme.caller
+                .keyed("k")
+                .post(acme.prefix + "/namespaces/ns/tables/away/commits", body)
+                .refused(400, "use a new key");
     }
 
     @Test

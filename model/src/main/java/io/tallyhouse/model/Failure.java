@@ -43,8 +43,8 @@ public enum Failure {
     }
 
     /**
-     * Whether a table keeps this refusal of a keyed request, so that no copy lands after it. A missing table is not kept,
-     * since a sender may follow a rename with the same key.
+     * Whether a table keeps this refusal of a keyed request, so that no copy lands after it. A missing table is kept only
+     * under the name that was sent, since a sender may follow a rename with the same key.
      */
     public boolean isKept() {
         return settlesKey() || this == NOT_FOUND || this == EXPIRED || this == TOO_LARGE;

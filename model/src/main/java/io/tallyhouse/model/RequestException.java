@@ -20,8 +20,11 @@ public final class RequestException extends RuntimeException {
 
     /** This refusal as it is kept for other copies of its request. Its cause may be gone by the time that one comes. */
     public RequestException asRepeated() {
-        return failure.because(Ascii.truncate(getMessage(), MAX_KEPT_CHARS, "...")
-                + " (this request was refused before, and stays refused under its key; to try again, use a new key)");
+        String advice =
+                " (this request was refused before, and stays refused under its key; to try again, use a new key)";
+        return getMessage().endsWith(advice)
+                ? this
+                : failure.because(Ascii.truncate(getMessage(), MAX_KEPT_CHARS, "...") + advice);
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -231,10 +230,34 @@ class ResendsIT {
 
         retention.send("PUT");
 
-        Admin.Retention after = admin.retention("heir");
-        KnownBug.stillFails(
-                "the next tenant's",
-                () -> assertThat(after).as("the next tenant's").isEqualTo(before));
+        assertThat(admin.retention("heir")).isEqualTo(before);
+    }
+
+    @Test
+    void aChangeOfRetentionThatFoundNoTenantSparesOneThatIsMadeLater() throws Exception {
+        Admin admin = CLUSTER.admin();
+        Keyed retention = asOperator("/unborn/retention", "{\"max-snapshots-to-keep\":1}");
+        assertThat(retention.send("PUT").statusCode()).isEqualTo(404);
+        admin.createTenant("unborn");
+        Admin.Retention before = admin.retention("unborn");
+
+        assertThat(retention.send("PUT").statusCode()).isEqualTo(404);
+
+        assertThat(admin.retention("unborn")).isEqualTo(before);
+    }
+
+    @Test
+    void anOperatorsResendGetsNoCredentialOfTheNextTenantOfItsName() throws Exception {
+        Admin admin = CLUSTER.admin();
+        Keyed create = asOperator("/successor/credentials", "{\"credential\":\"etl\",\"role\":\"read\"}");
+        admin.createTenant("successor");
+        assertThat(create.send("POST").statusCode()).isEqualTo(200);
+        admin.deleteTenant("successor");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> admin.tenant("successor").isEmpty());
+        admin.createTenant("successor");
+
+        assertThat(create.send("POST").statusCode()).isEqualTo(403);
     }
 
     private Keyed setOwner(Table table, String owner) {

@@ -58,6 +58,12 @@ public final class Warehouse {
         return new TestTable(this, memory.createTable(TENANT, definition).id());
     }
 
+    public TestTable createTableOn(int shard) {
+        DefinitionChange definition =
+                Definitions.first(TestTable.EVENTS, PartitionSpec.unpartitioned(), SortOrder.unsorted(), Map.of());
+        return new TestTable(this, memory.createTable(TENANT, shard, definition).id());
+    }
+
     /** Moves the clock, and runs nothing. */
     public void advance(Duration duration) {
         memory.advance(duration);

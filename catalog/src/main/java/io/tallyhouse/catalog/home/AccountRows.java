@@ -5,8 +5,10 @@ import io.tallyhouse.catalog.home.proto.Allocation;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.LostRetention;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.home.proto.TableHandle;
+import io.tallyhouse.catalog.table.state.Retentions;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.replication.LogPosition;
@@ -58,9 +60,7 @@ final class AccountRows {
         int tenant = command.getTenant();
         Account account = requireLive(tenant, rows);
         Retention retention = changed(account.getRetention(), command.getSetRetention());
-        String detail = "max-age-ms %s, min %s, max %s"
-                .formatted(retention.getMaxAgeMs(), retention.getMinSnapshots(), retention.getMaxSnapshots());
-        AuditRows.add(command, AuditRows.admin("set-retention", "").setDetail(detail), position, rows);
+        audit(command, "set-retention", retention, position, rows);
         ChoreRows.add(
                 Chore.newBuilder().setTenant(tenant).setSpreadRetention(true), ChoreRows.LEASE_MS, position, rows);
         return put(
@@ -77,6 +77,25 @@ final class AccountRows {
                 .filter(account -> !account.getDeleted() && account.getRetentionVersion() <= issued)
                 .ifPresent(account -> put(tenant, account.toBuilder().setRetentionVersion(issued + 1), rows));
         return HomeReply.getDefaultInstance();
+    }
+
+    /** Either may be the operator's last word, and expiry cannot be undone, so the longer of each limit holds. */
+    static HomeReply recoverRetention(HomeCommand command, LogPosition position, WritableRows rows) {
+        LostRetention lost = command.getRecoverRetention();
+        Account account = requireLive(command.getTenant(), rows);
+        Retention longer = Retentions.longer(account.getRetention(), lost.getRetention());
+        if (account.getRetentionVersion() <= lost.getVersion() && !longer.equals(account.getRetention())) {
+            put(command.getTenant(), account.toBuilder().setRetention(longer), rows);
+            audit(command, "recover-retention", longer, position, rows);
+        }
+        return passRetentionVersion(command.getTenant(), lost.getVersion(), rows);
+    }
+
+    private static void audit(
+            HomeCommand command, String action, Retention retention, LogPosition position, WritableRows rows) {
+        String detail = "max-age-ms %s, min %s, max %s"
+                .formatted(retention.getMaxAgeMs(), retention.getMinSnapshots(), retention.getMaxSnapshots());
+        AuditRows.add(command, AuditRows.admin(action, "").setDetail(detail), position, rows);
     }
 
     private static Retention changed(Retention old, Retention change) {

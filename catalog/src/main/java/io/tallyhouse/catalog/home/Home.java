@@ -57,7 +57,7 @@ public final class Home implements AutoCloseable {
                 new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)),
                 maxTables);
         sweeper = new Sweeper(shards, settler, chores);
-        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::knownShards, doubts);
+        review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::allShards, doubts);
     }
 
     /** Also starts sweeping the shards that this node leads. */

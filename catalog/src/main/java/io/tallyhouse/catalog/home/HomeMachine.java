@@ -62,6 +62,8 @@ public final class HomeMachine implements StateMachine {
             case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);
             case START_DELETION ->
                 KeyRows.remember(command, RegistryRows.startDeletion(command, position, rows), position, rows);
+            case BIND_TENANT ->
+                KeyRows.remember(command, RegistryRows.describe(command.getBindTenant(), rows), position, rows);
             case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
             case CHANGE_LIMITS ->
                 KeyRows.remember(command, LimitRows.change(command.getChangeLimits(), rows), position, rows);
@@ -80,6 +82,7 @@ public final class HomeMachine implements StateMachine {
                 KeyRows.remember(command, AccountRows.setRetention(command, position, rows), position, rows);
             case PASS_RETENTION_VERSION ->
                 AccountRows.passRetentionVersion(tenant, command.getPassRetentionVersion(), rows);
+            case RECOVER_RETENTION -> AccountRows.recoverRetention(command, position, rows);
             case ERASE -> AccountRows.erase(tenant, rows);
             case ALLOCATE -> KeyRows.remember(command, AccountRows.allocate(command, rows), position, rows);
             case CREATE_NAMESPACE ->

@@ -1,12 +1,12 @@
 package io.tallyhouse.catalog.home;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.LogPosition;
@@ -79,11 +79,11 @@ final class RegistryRows {
         if (found.getState() == Registration.State.ACTIVE && !resent) {
             throw Failure.ALREADY_EXISTS.because("tenant " + found.getName() + " already exists");
         }
-        return put(withSecret(found, wanted.getSecretSha256(), rows), rows);
+        return put(withSecret(found, wanted, rows), rows);
     }
 
     static HomeReply replaceSecret(Registration wanted, WritableRows rows) {
-        return put(withSecret(notDeleting(require(wanted.getName(), rows)), wanted.getSecretSha256(), rows), rows);
+        return put(withSecret(notDeleting(require(wanted.getName(), rows)), wanted, rows), rows);
     }
 
     /** Lets a secret be handed out, unless another has been set since. */
@@ -110,10 +110,11 @@ final class RegistryRows {
     /** The chore takes it to the tenant's home even if the request dies first. */
     static HomeReply suspend(Registration wanted, LogPosition position, WritableRows rows) {
         Registration.Builder found = notDeleting(require(wanted.getName(), rows)).toBuilder();
-        if (found.getSuspension().getSuspended() != wanted.getSuspension().getSuspended()) {
+        Suspension present = found.getSuspension();
+        long leastVersion = wanted.getSuspension().getVersion();
+        if (present.getSuspended() != wanted.getSuspension().getSuspended() || present.getVersion() < leastVersion) {
             found.setSuspension(wanted.getSuspension().toBuilder()
-                    .setVersion(
-                            HomeRows.idFloor(rows).next(found.getSuspension().getVersion())));
+                    .setVersion(Math.max(leastVersion, HomeRows.idFloor(rows).next(present.getVersion()))));
             ChoreRows.add(Chore.newBuilder().setSpreadSuspension(found), ChoreRows.LEASE_MS, position, rows);
         }
         return put(found, rows);
@@ -155,12 +156,13 @@ final class RegistryRows {
         return last == null ? 0 : Ints.fromByteArray(last);
     }
 
-    private static Registration.Builder withSecret(Registration found, ByteString secretSha256, Rows rows) {
-        return found.getSecretSha256().equals(secretSha256)
+    private static Registration.Builder withSecret(Registration found, Registration wanted, Rows rows) {
+        long passed = Math.max(found.getGeneration(), wanted.getGeneration());
+        return found.getSecretSha256().equals(wanted.getSecretSha256())
                 ? found.toBuilder()
                 : found.toBuilder()
-                        .setSecretSha256(secretSha256)
-                        .setGeneration(HomeRows.idFloor(rows).next(found.getGeneration()));
+                        .setSecretSha256(wanted.getSecretSha256())
+                        .setGeneration(HomeRows.idFloor(rows).next(passed));
     }
 
     static Registration require(String name, Rows rows) {

@@ -78,7 +78,7 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                 } else {
                     deleted.add(home.getTenant());
                     if (registration != null && registration.getState() != Registration.State.DELETING) {
-                        tenants.delete(registration);
+                        unlessDeleted(() -> tenants.delete(registration));
                     }
                 }
             }
@@ -97,7 +97,7 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
         live.values().forEach(tenant -> unlessDeleted(() -> names.releaseStrays(tenant, List.of())));
         clusterShards.get().forEach(shard -> reviewTables(shard, live, deleted));
         // After the tables, which may add to a tenant's shards.
-        live.values().forEach(tenants::spreadRetention);
+        live.values().forEach(tenant -> unlessDeleted(() -> tenants.spreadRetention(tenant)));
     }
 
     private void reviewTables(int shard, Map<Integer, Tenant> live, Set<Integer> deleted) {
@@ -141,7 +141,7 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                         HomeCommand.newBuilder().setReinstate(atHome.toBuilder().setSuspension(suspension)))
                 .getRegistrations(0);
         if (tenants.isDeleted(atHome.getHomeShard(), atHome.getTenant())) {
-            tenants.delete(reinstated);
+            unlessDeleted(() -> tenants.delete(reinstated));
         }
     }
 
@@ -169,7 +169,7 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
         try {
             repair.run();
         } catch (RequestException refusal) {
-            if (refusal.failure() != Failure.FORBIDDEN) {
+            if (refusal.failure() != Failure.FORBIDDEN && refusal.failure() != Failure.NOT_FOUND) {
                 throw refusal;
             }
         }

@@ -4,10 +4,13 @@ import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.LostRetention;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.TableLifecycle;
-import java.util.OptionalLong;
+import io.tallyhouse.catalog.table.TableLifecycle.OtherRetention;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** The changes to a tenant that must reach all of its shards. Each is safe to repeat, and to run on two nodes. */
 record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
@@ -23,20 +26,34 @@ record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
                 HomeCommand.newBuilder().setTenant(tenant.getTenant()).setInstallSuspension(tenant.getSuspension()));
     }
 
-    /** A home that has gone back in time may have forgotten a version that a table shard has, and must then pass it. */
+    /** For a retention that an operator has just set, which replaces any that the home has lost. */
+    void imposeRetention(int homeShard, int tenant) {
+        spreadRetention(homeShard, tenant, lost -> HomeCommand.newBuilder().setPassRetentionVersion(lost.version()));
+    }
+
+    /** It shortens no retention that the home has lost. */
     void spreadRetention(int homeShard, int tenant) {
+        spreadRetention(
+                homeShard,
+                tenant,
+                lost -> HomeCommand.newBuilder()
+                        .setRecoverRetention(LostRetention.newBuilder()
+                                .setVersion(lost.version())
+                                .setRetention(lost.retention())));
+    }
+
+    /** A home that has gone back in time may have forgotten a version that a table shard has, and must then pass it. */
+    private void spreadRetention(int homeShard, int tenant, Function<OtherRetention, HomeCommand.Builder> passing) {
         Account account = account(homeShard, tenant);
         if (account.getDeleted()) {
             return;
         }
         for (int shard : account.getShardsList()) {
-            OptionalLong other =
+            Optional<OtherRetention> other =
                     lifecycle.setTenantRetention(shard, tenant, account.getRetentionVersion(), account.getRetention());
             if (other.isPresent()) {
-                shards.propose(
-                        homeShard,
-                        HomeCommand.newBuilder().setTenant(tenant).setPassRetentionVersion(other.getAsLong()));
-                spreadRetention(homeShard, tenant);
+                shards.propose(homeShard, passing.apply(other.get()).setTenant(tenant));
+                spreadRetention(homeShard, tenant, passing);
                 return;
             }
         }

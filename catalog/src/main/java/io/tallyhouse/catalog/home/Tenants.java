@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Enrolment;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
@@ -61,7 +62,10 @@ public final class Tenants {
 
     /** Sets the secret of the first credential, with no overlap. */
     public Client replaceSecret(String name, String secret) {
-        Registration.Builder wanted = Registration.newBuilder().setName(name).setSecretSha256(Credentials.hash(secret));
+        Registration.Builder wanted = Registration.newBuilder()
+                .setName(name)
+                .setSecretSha256(Credentials.hash(secret))
+                .setGeneration(atHome(name).getAccount().getGeneration());
         return enrol(toRegistry(settingSecret(wanted).setReplaceSecret(wanted)));
     }
 
@@ -98,8 +102,13 @@ public final class Tenants {
                 .setName(name)
                 .setSuspension(Suspension.newBuilder().setSuspended(suspended))
                 .build();
+        Suspension atHome = atHome(name).getKeyring().getSuspension();
+        Registration.Builder passingHome = wanted.toBuilder();
+        passingHome
+                .getSuspensionBuilder()
+                .setVersion(atHome.getVersion() + (atHome.getSuspended() == suspended ? 0 : 1));
         Registration tenant =
-                toRegistry(HomeShards.keyed(key, "suspend", wanted).setSuspend(wanted));
+                toRegistry(HomeShards.keyed(key, "suspend", wanted).setSuspend(passingHome));
         finishing(() -> chores.spreadSuspension(tenant));
         return status(tenant);
     }
@@ -111,6 +120,11 @@ public final class Tenants {
 
     public Tenant named(String name) {
         return tenant(registration(name));
+    }
+
+    /** All copies of a keyed request mean the tenant that the first one found, or none if it found none. */
+    public Tenant meant(String name, Optional<RequestKey> key) {
+        return tenant(registration(name, key));
     }
 
     /** Views count too. */
@@ -141,12 +155,12 @@ public final class Tenants {
 
     /** Sets the default for all of the tenant's tables. A negative value leaves that limit as it is. */
     public void setRetention(String name, Retention retention, Optional<RequestKey> key) {
-        Registration tenant = RegistryRows.notDeleting(registration(name));
+        Registration tenant = RegistryRows.notDeleting(registration(name, key));
         shards.propose(
                 tenant.getHomeShard(),
                 HomeShards.command(tenant(tenant), key, "set retention", retention)
                         .setSetRetention(retention));
-        finishing(() -> chores.spreadRetention(tenant.getHomeShard(), tenant.getTenant()));
+        finishing(() -> chores.imposeRetention(tenant.getHomeShard(), tenant.getTenant()));
     }
 
     /** On return every shard refuses the tenant. Removing what it had goes on in the background. */
@@ -156,7 +170,7 @@ public final class Tenants {
                 .setStartDeletion(name));
     }
 
-    /** {@code NOT_FOUND} if another tenant has its name by now. */
+    /** {@code NOT_FOUND} if it is gone, or another tenant has its name by now. */
     void delete(Registration tenant) {
         delete(HomeCommand.newBuilder().setTenant(tenant.getTenant()).setStartDeletion(tenant.getName()));
     }
@@ -232,6 +246,34 @@ public final class Tenants {
     private Registration registration(String name) {
         return shards.query(HomeShards.REGISTRY, HomeQuery.newBuilder().setRegistration(name))
                 .getRegistrations(0);
+    }
+
+    /** The registry keeps the answer, since a key that is kept in a tenant's home ends with that tenant. */
+    private Registration registration(String name, Optional<RequestKey> key) {
+        if (key.isEmpty()) {
+            return registration(name);
+        }
+        String given = key.get().getKey();
+        String binding = "tenant/%s/%x/%s".formatted(name, key.get().getFingerprint(), given);
+        return NameChanges.changingNothing(() -> toRegistry(HomeCommand.newBuilder()
+                .setKey(RequestKey.newBuilder().setKey(KeyLifetimes.derived(binding, given)))
+                .setBindTenant(name)));
+    }
+
+    /**
+     * A registry that has gone back in time must pass the versions that the tenant's home has had from it. Empty if
+     * there is no such tenant: the registry may still know the request's key.
+     */
+    private HomeReply atHome(String name) {
+        try {
+            Registration tenant = registration(name);
+            return describe(tenant.getHomeShard(), tenant.getTenant());
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.NOT_FOUND) {
+                throw refusal;
+            }
+            return HomeReply.getDefaultInstance();
+        }
     }
 
     private Registration toRegistry(HomeCommand.Builder command) {

@@ -84,7 +84,7 @@ final class Committer implements Commits {
         }
         Optional<CommitResult> first;
         try {
-            first = failure.failure().isKept() ? keepRefusal(table, keys, failure) : lookUp(table, keys);
+            first = settle(table, keys, failure);
         } catch (RequestException failed) {
             throw switch (failed.failure()) {
                 // Without the refusal on record, another copy may still land.
@@ -163,11 +163,19 @@ final class Committer implements Commits {
                 query(keeper).setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys))));
     }
 
-    private Optional<CommitResult> keepRefusal(TableRef table, List<RequestKey> keys, RequestException refusal) {
-        return resultOf(shards.execute(command(target(table))
-                .setRefuse(TableCommand.Refuse.newBuilder()
-                        .addAllKeys(keys)
-                        .setRefusal(Refusals.of(refusal.asRepeated())))));
+    private Optional<CommitResult> settle(TableRef table, List<RequestKey> keys, RequestException failure) {
+        TableCommand.Refuse.Builder refuse = TableCommand.Refuse.newBuilder().addAllKeys(keys);
+        boolean isMissing = failure.failure() == Failure.NO_SUCH_TABLE || failure.failure() == Failure.NO_SUCH_VIEW;
+        if (failure.failure().isKept()) {
+            refuse.setRefusal(Refusals.of(failure.asRepeated()));
+        } else if (isMissing && table.name() != null && !table.byName()) {
+            // Under this name alone, so that a sender may follow a rename. Another 404 would leave it in doubt.
+            RequestException later = Failure.INVALID.because("the table did not have this name when the request came");
+            refuse.setUnderName(true).setRefusal(Refusals.of(later.asRepeated()));
+        } else {
+            return lookUp(table, keys);
+        }
+        return resultOf(shards.execute(command(target(table)).setRefuse(refuse)));
     }
 
     private static Optional<CommitResult> resultOf(TableReply reply) {

@@ -92,7 +92,7 @@ final class ShardClient {
     }
 
     List<Integer> shards() {
-        return shardCount.knownShards();
+        return shardCount.allShards();
     }
 
     TableReply execute(TableCommand.Builder command) {

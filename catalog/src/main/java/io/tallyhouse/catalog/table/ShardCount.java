@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.model.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -15,6 +16,15 @@ public interface ShardCount {
     }
 
     default List<Integer> knownShards() {
-        return IntStream.rangeClosed(1, known()).boxed().toList();
+        return through(known());
+    }
+
+    /** For a walk that must leave no shard out. It asks the root group. */
+    default List<Integer> allShards() {
+        return through(Math.max(Futures.await(latest()), known()));
+    }
+
+    private static List<Integer> through(int last) {
+        return IntStream.rangeClosed(1, last).boxed().toList();
     }
 }

@@ -17,7 +17,6 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Creates, renames and drops tables in their shards. */
 record ShardLifecycle(ShardClient shards) implements TableLifecycle {
@@ -62,13 +61,14 @@ record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     }
 
     @Override
-    public OptionalLong setTenantRetention(int shard, int tenant, long version, Retention retention) {
-        long other = changeTenant(
-                        shard,
-                        tenant,
-                        TenantRow.newBuilder().setRetentionVersion(version).setRetention(Retentions.capped(retention)))
-                .getOtherRetentionVersion();
-        return other == 0 ? OptionalLong.empty() : OptionalLong.of(other);
+    public Optional<OtherRetention> setTenantRetention(int shard, int tenant, long version, Retention retention) {
+        TableReply reply = changeTenant(
+                shard,
+                tenant,
+                TenantRow.newBuilder().setRetentionVersion(version).setRetention(Retentions.capped(retention)));
+        return reply.getOtherRetentionVersion() == 0
+                ? Optional.empty()
+                : Optional.of(new OtherRetention(reply.getOtherRetentionVersion(), reply.getOtherRetention()));
     }
 
     @Override

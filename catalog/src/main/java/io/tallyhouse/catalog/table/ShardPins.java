@@ -57,7 +57,8 @@ record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration
     @Override
     public List<Listed> list(TableId from, long fromNumber, int limit) {
         List<Listed> pins = new ArrayList<>();
-        for (int shard = from.shard(); shard <= shards.shards().size() && pins.size() < limit; shard++) {
+        int lastShard = shards.shards().size();
+        for (int shard = from.shard(); shard <= lastShard && pins.size() < limit; shard++) {
             boolean resumes = shard == from.shard();
             TableId start = resumes ? from : new TableId(from.tenant(), shard, 0);
             pins.addAll(restOfShard(start, resumes ? fromNumber : 0, limit - pins.size()));

@@ -6,7 +6,6 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * The table shard's half of create, rename and drop: the moment at which each takes effect. A step is refused with
@@ -18,6 +17,8 @@ public interface TableLifecycle {
      * @param version zero if it is absent or staged; each naming, rename and drop adds one
      */
     record Naming(Optional<TableName> name, long version, boolean view, long logTimeMs) {}
+
+    record OtherRetention(long version, Retention retention) {}
 
     /** A page of the shard's tables and views, dropped ones included. It is empty after the last. */
     List<TableId> tables(int shard, Optional<TableId> after);
@@ -39,9 +40,9 @@ public interface TableLifecycle {
     /**
      * Sets the tenant's default retention in one shard, unless that shard has already had a version as high.
      *
-     * @return that version, if it came with another retention
+     * @return what it has had, if that is another retention
      */
-    OptionalLong setTenantRetention(int shard, int tenant, long version, Retention retention);
+    Optional<OtherRetention> setTenantRetention(int shard, int tenant, long version, Retention retention);
 
     /**
      * Refuses the tenant's requests in one shard from now on, and starts to end its pins and drop its tables. Safe to

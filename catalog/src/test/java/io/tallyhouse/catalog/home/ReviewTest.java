@@ -281,7 +281,64 @@ final class ReviewTest {
         assertKeepsTenSnapshots(table);
     }
 
+    @Test
+    void aRetentionThatIsSetAfterABackupAndItsReviewReachesThatShardToo() {
+        TableRef table = tableWithARetentionThatItsHomeHasLost();
+        reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
+
+        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(100).build(), Optional.empty());
+
+        assertKeepsTenSnapshots(table);
+    }
+
+    /** The home's copy may also hold the chore that spreads its older retention. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongerRetentionThatOnlyTheHomeHasLostIsNotCutShort(boolean choresFirst) {
+        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(2).build(), Optional.empty());
+        TableRef table = tableWithARetentionThatItsHomeHasLost(100);
+
+        if (choresFirst) {
+            cluster.sweepAfter(Duration.ofMinutes(1));
+        }
+        reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
+
+        assertKeepsTenSnapshots(table);
+        assertThat(tenants.retention("acme").getMaxSnapshots()).isEqualTo(100);
+    }
+
+    @Test
+    void anOperatorMayStillShortenIt() {
+        tableWithARetentionThatItsHomeHasLost(100);
+
+        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(3).build(), Optional.empty());
+        reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
+
+        assertThat(tenants.retention("acme").getMaxSnapshots()).isEqualTo(3);
+    }
+
+    @Test
+    void aReviewEndsThoughATenantIsDeletedWheneverItHasReadTheRegistry() {
+        tenants.create("brief", "secret");
+        Review review = reviewAfterAReboot(() -> {
+            catchThrowable(() -> tenants.delete("brief", NO_KEY));
+            return cluster.shardIds;
+        });
+
+        review.runIfWanted();
+
+        assertThat(review.names()
+                        .shards()
+                        .query(HomeShards.REGISTRY, HomeQuery.newBuilder().setReviewWanted(true))
+                        .getReviewWanted())
+                .isZero();
+    }
+
     private TableRef tableWithARetentionThatItsHomeHasLost() {
+        return tableWithARetentionThatItsHomeHasLost(2);
+    }
+
+    private TableRef tableWithARetentionThatItsHomeHasLost(int maxSnapshots) {
         TableRef table = IntStream.range(0, 6)
                 .mapToObj(number -> cluster.create("t" + number))
                 .filter(id -> id.shard() != cluster.tenant.homeShard())
@@ -289,7 +346,8 @@ final class ReviewTest {
                 .findFirst()
                 .orElseThrow();
         Runnable restore = cluster.groups.saveBackup(cluster.tenant.homeShard());
-        tenants.setRetention("acme", Retention.newBuilder().setMaxSnapshots(2).build(), Optional.empty());
+        tenants.setRetention(
+                "acme", Retention.newBuilder().setMaxSnapshots(maxSnapshots).build(), Optional.empty());
         cluster.groups.advance(Duration.ofHours(1));
         restore.run();
         return table;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
+import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
@@ -121,6 +122,49 @@ class TenantsTest {
     }
 
     @Test
+    void aSuspensionOrResumptionIsLoggedOnceHoweverOftenItIsSentOrSpread() {
+        for (String key : List.of("suspend", "suspend", "resume", "suspend", "resume")) {
+            tenants.setSuspended("acme", key.equals("suspend"), MemoryHome.key(key));
+            cluster.sweepAfter(Duration.ofSeconds(10));
+        }
+
+        assertThat(cluster.home
+                        .auditLog()
+                        .list(cluster.tenant, AuditEntry.Log.ADMIN, 1, 10)
+                        .items())
+                .extracting(AuditEntry::getAction)
+                .containsExactly("suspend", "resume");
+    }
+
+    @Test
+    void aSecretCanBeResetAtOnceThoughTheRegistryHasLostEarlierResets() {
+        Tenant tenant = tenantAwayFromTheRegistry();
+        Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
+        tenants.replaceSecret(tenant.name(), "first lost");
+        tenants.replaceSecret(tenant.name(), "second lost");
+        restore.run();
+
+        Client client = tenants.replaceSecret(tenant.name(), "new");
+
+        assertThat(tenants.authenticate(client.id(), "new")).isPresent();
+        assertThat(tenants.authenticate(client.id(), "second lost")).isEmpty();
+    }
+
+    @Test
+    void aSuspensionHoldsThoughTheRegistryHasLostEarlierOnes() {
+        Tenant tenant = tenantAwayFromTheRegistry();
+        Client client = tenants.replaceSecret(tenant.name(), "secret");
+        Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
+        tenants.setSuspended(tenant.name(), true, Optional.empty());
+        tenants.setSuspended(tenant.name(), false, Optional.empty());
+        restore.run();
+
+        tenants.setSuspended(tenant.name(), true, Optional.empty());
+
+        assertFails(Failure.FORBIDDEN, () -> tenants.authenticate(client.id(), "secret"));
+    }
+
+    @Test
     void retentionReachesOldShardsThroughTheSweeperAndNewOnesAtOnce() {
         List<TableId> tables = new ArrayList<>(List.of(cluster.create("old")));
         Retention three = Retention.newBuilder().setMaxSnapshots(3).build();
@@ -217,5 +261,13 @@ class TenantsTest {
             cluster.groups.advance(Duration.ofMillis(1));
         }
         return cluster.tables.catalog().tables().snapshots(table, 0, 100).size();
+    }
+
+    private Tenant tenantAwayFromTheRegistry() {
+        return IntStream.range(0, 9)
+                .mapToObj(each -> cluster.newTenant("away" + each))
+                .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
+                .findFirst()
+                .orElseThrow();
     }
 }

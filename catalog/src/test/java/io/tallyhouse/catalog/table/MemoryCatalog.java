@@ -31,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -58,6 +59,22 @@ public final class MemoryCatalog {
             groups.host(shard, new ShardMachine(new Tables(), new HomeMachine()));
         }
         shards = new TableShards(groups, () -> SHARDS, storeSeenByCatalog.apply(store), settings);
+    }
+
+    /** As a node sees it whose map has only the first shard so far. */
+    public Catalog catalogOfALaggingNode() {
+        ShardCount lagging = new ShardCount() {
+            @Override
+            public int known() {
+                return 1;
+            }
+
+            @Override
+            public CompletableFuture<Integer> latest() {
+                return CompletableFuture.completedFuture(SHARDS);
+            }
+        };
+        return new TableShards(groups, lagging, store, Settings.DEFAULTS).catalog();
     }
 
     /** Meanwhile, commands are as an earlier release logged them. */
@@ -92,7 +109,11 @@ public final class MemoryCatalog {
     }
 
     public TableRef createTable(int tenant, DefinitionChange definition) {
-        TableId id = new TableId(tenant, 1, serials.incrementAndGet());
+        return createTable(tenant, 1, definition);
+    }
+
+    public TableRef createTable(int tenant, int shard, DefinitionChange definition) {
+        TableId id = new TableId(tenant, shard, serials.incrementAndGet());
         TableName name = TableName.newBuilder()
                 .addNamespace("test")
                 .setName("t" + id.serial())

@@ -7,6 +7,7 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.access.TenantRole;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** Registers a route twice: for a tenant's admin under its own prefix, and for the operator under any tenant's name. */
@@ -17,6 +18,10 @@ record Administered(Routes routes, Tenants tenants) {
         routes.operator(
                 method,
                 TenantRoutes.TENANT + path,
-                request -> handler.apply(request, tenants.named(request.path("tenant"))));
+                request -> handler.apply(
+                        request,
+                        tenants.meant(
+                                request.path("tenant"),
+                                method.equals(HttpMethod.GET) ? Optional.empty() : request.requestKey())));
     }
 }

@@ -48,7 +48,10 @@ class AccessCommandsIT {
                 .singleElement()
                 .asString()
                 .contains("default");
-        assertThat(local("audit-log admin --after 2 --tenant acme").lines()).hasSize(4);
+        // However many attempts the client made, each change is here once.
+        assertThat(local("audit-log admin --after 2 --tenant acme").lines())
+                .map(AccessCommandsIT::action)
+                .containsExactly("suspend", "resume", "rotate-credential", "revoke-credential");
         assertThat(local("audit-log ddl --tenant acme").json().get("action").asText())
                 .isEqualTo("create-namespace");
 
@@ -60,7 +63,7 @@ class AccessCommandsIT {
                         .contains("not valid"));
         // Each attempt is recorded, and the client sends a second one beside a slow first.
         assertThat(local("audit-log operator").lines().stream()
-                        .map(entry -> entry.replaceAll(".*\"action\":\"([^\"]*)\".*", "$1"))
+                        .map(AccessCommandsIT::action)
                         .distinct())
                 .containsExactly(
                         "POST /admin/v1/tenants",
@@ -69,6 +72,10 @@ class AccessCommandsIT {
                         "DELETE /admin/v1/tenants/{tenant}/credentials/{credential}");
         local("bench commit --rate 20 --seconds 1 --warm-up 1 --tables 2 --files 2")
                 .lines();
+    }
+
+    private static String action(String entry) {
+        return entry.replaceAll(".*\"action\":\"([^\"]*)\".*", "$1");
     }
 
     private Run local(String words) {

@@ -7,7 +7,6 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Json;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
@@ -81,9 +80,7 @@ class CommandOutcomesIT {
         CLUSTER.admin().suspend(tenant.name());
         Files.delete(id);
 
-        int exitCode = pinned.join().exitCode();
-        KnownBug.stillFails(
-                "the exit code", () -> assertThat(exitCode).as("the exit code").isNotZero());
+        pinned.join().failsWith(1, "files that it read may have been deleted");
     }
 
     @Test

@@ -111,9 +111,6 @@ public final class Audit {
     }
 
     private boolean exists(TableId table) {
-        if (!catalog.shards().get().contains(table.shard())) {
-            return false;
-        }
         try {
             catalog.tables().head(TableRef.byId(table));
             return true;

@@ -4,10 +4,12 @@ import static io.tallyhouse.worker.Warehouse.KEEP_HEAD_ONLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.MetadataObject;
 import io.tallyhouse.model.catalog.Operation;
@@ -24,8 +26,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +55,31 @@ class AuditTest {
                 .startsWith("""
                         {"tables":1,"snapshots":4,"objects":8,"unswept-objects":1,"problem-count":0,"problems":[],"next-page-token":""");
         assertThat(warehouse.worker.problems()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatHasNotHeardOfAShardStillChecksItsTablesAndListsTheirPins() {
+        TestTable other = warehouse.createTableOn(2);
+        for (TestTable each : List.of(table, other)) {
+            each.append(1);
+            warehouse.catalog.pins().pin(each.ref, OptionalLong.empty(), Duration.ofHours(1));
+        }
+        Catalog lagging = warehouse.memory.catalogOfALaggingNode();
+        Audit audit =
+                new Audit(lagging, warehouse.store, warehouse.memory.groups().clock());
+
+        List<AuditPage> pages = Stream.iterate(
+                        audit.page(""),
+                        Objects::nonNull,
+                        page -> page.nextPageToken() == null ? null : audit.page(page.nextPageToken()))
+                .toList();
+
+        assertSoftly(softly -> {
+            softly.assertThat(pages).flatMap(AuditPage::problems).isEmpty();
+            softly.assertThat(pages.stream().mapToLong(AuditPage::tables).sum()).isEqualTo(2);
+            softly.assertThat(lagging.pins().list(new TableId(table.id.tenant(), 1, 0), 0, 10))
+                    .hasSize(2);
+        });
     }
 
     @ParameterizedTest

@@ -12,8 +12,8 @@ import java.util.function.LongPredicate;
  * a bad load on a long-idle table can still be undone.
  */
 final class Expiry {
-    private static final long DEFAULT_MAX_AGE_MS = Duration.ofDays(7).toMillis();
-    private static final long DEFAULT_MAX_SNAPSHOTS = 1000;
+    static final long DEFAULT_MAX_AGE_MS = Duration.ofDays(7).toMillis();
+    static final long DEFAULT_MAX_SNAPSHOTS = 1000;
 
     /** A busy table is tidied this many times in a key's lifetime, and not at each commit. */
     private static final int BATCHES = 10;

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.table.proto.Refusal;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
@@ -9,6 +10,7 @@ import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,15 @@ final class RequestKeys {
      * another request.
      */
     static @Nullable CommitResult firstAnswer(TableView table, List<RequestKey> keys) {
+        CommitResult first = firstAnswerUnderAnyName(table, keys);
+        if (first == null && table.row.getKeepsRefusals()) {
+            keys.forEach(key -> requireNotRefused(table, under(table.head().getName(), key)));
+        }
+        return first;
+    }
+
+    /** The same, but it passes over a refusal that holds only under the table's present name. */
+    static @Nullable CommitResult firstAnswerUnderAnyName(TableView table, List<RequestKey> keys) {
         CommitResult.Builder answer = CommitResult.newBuilder();
         OrderedKeys ordered = new OrderedKeys(table);
         for (RequestKey key : keys) {
@@ -40,14 +51,24 @@ final class RequestKeys {
             return answer.build();
         }
         for (RequestKey key : keys) {
-            Refusal refusal =
-                    table.row.getKeepsRefusals() ? table.find(refusalKey(table, key), Refusal.parser()) : null;
-            if (refusal != null) {
-                throw Refusals.thrown(refusal);
-            }
+            requireNotRefused(table, key);
             KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
         }
         return null;
+    }
+
+    /** What a refusal is kept under if it holds only while the table has this name. */
+    static RequestKey under(TableName name, RequestKey key) {
+        long nameHash =
+                Hashing.farmHashFingerprint64().hashBytes(name.toByteArray()).asLong();
+        return key.toBuilder().setFingerprint(key.getFingerprint() ^ nameHash).build();
+    }
+
+    private static void requireNotRefused(TableView table, RequestKey key) {
+        Refusal refusal = table.row.getKeepsRefusals() ? table.find(refusalKey(table, key), Refusal.parser()) : null;
+        if (refusal != null) {
+            throw Refusals.thrown(refusal);
+        }
     }
 
     /** Shuts out every copy of a new request. A corrected one has another fingerprint, so it may use the same key. */

@@ -23,6 +23,21 @@ public final class Retentions {
                 .build();
     }
 
+    /** A tenant's retention that keeps whatever either of two would. */
+    public static Retention longer(Retention one, Retention other) {
+        long min = Math.max(one.getMinSnapshots(), other.getMinSnapshots());
+        long max = larger(one.getMaxSnapshots(), other.getMaxSnapshots(), Expiry.DEFAULT_MAX_SNAPSHOTS);
+        return Retention.newBuilder()
+                .setMaxAgeMs(larger(one.getMaxAgeMs(), other.getMaxAgeMs(), Expiry.DEFAULT_MAX_AGE_MS))
+                .setMinSnapshots(min)
+                .setMaxSnapshots(max == 0 ? 0 : Math.max(min, max))
+                .build();
+    }
+
+    private static long larger(long one, long other, long meaningOfZero) {
+        return (other == 0 ? meaningOfZero : other) > (one == 0 ? meaningOfZero : one) ? other : one;
+    }
+
     /** As in Iceberg, the branch overrides the table's properties, and nothing expires while collection is off. */
     static Retention of(Definition definition, Retention byProperties) {
         RefRetention main = retentionOf(definition, SnapshotRef.MAIN_BRANCH);

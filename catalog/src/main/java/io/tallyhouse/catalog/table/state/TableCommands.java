@@ -12,9 +12,7 @@ import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Hands each command to the class that knows its rules. */
 final class TableCommands {
@@ -61,28 +59,37 @@ final class TableCommands {
     }
 
     /** The key comes before every refusal: since the first answer, the table may have been renamed or dropped. */
-    private @Nullable CommitResult firstAnswer(TableEdit table, List<RequestKey> keys) {
+    private void requireNameIfGuessed(TableEdit table) {
         if (command.getTarget().getByName()) {
             table.requireReachable(command.getTarget());
         }
-        return RequestKeys.firstAnswer(table, keys);
     }
 
     private TableReply.Builder refuse(TableEdit table, TableCommand.Refuse refuse) {
-        CommitResult first = firstAnswer(table, refuse.getKeysList());
+        requireNameIfGuessed(table);
+        // A refusal under one name that has been given as final must hold under all.
+        CommitResult first = RequestKeys.firstAnswerUnderAnyName(table, refuse.getKeysList());
         if (first != null) {
             return TableReply.newBuilder().setResult(first);
         }
         // The large commit that is landing may be a copy of this request.
         table.requireNoLanding();
         if (!table.isDropped() && !table.tenant.getDeleted()) {
-            RequestKeys.rememberRefusal(table, refuse.getKeys(0), refuse.getRefusal());
+            RequestKey key = refuse.getKeys(0);
+            RequestKeys.rememberRefusal(
+                    table,
+                    refuse.getUnderName()
+                            ? RequestKeys.under(command.getTarget().getName(), key)
+                            : key,
+                    refuse.getRefusal());
         }
         return TableReply.newBuilder();
     }
 
     private TableReply.Builder land(TableEdit table, TableCommand.Land land) {
-        CommitResult first = firstAnswer(table, land.getHeader().getCommit().getKeysList());
+        requireNameIfGuessed(table);
+        CommitResult first =
+                RequestKeys.firstAnswer(table, land.getHeader().getCommit().getKeysList());
         if (first != null) {
             return TableReply.newBuilder().setResult(first);
         }

@@ -56,6 +56,7 @@ final class Tenants {
         return TableReply.newBuilder()
                 .setOtherRetentionVersion(
                         tenant.getRetention().equals(change.getRetention()) ? 0 : tenant.getRetentionVersion())
+                .setOtherRetention(tenant.getRetention())
                 .setTold(!tenant.hasWakeFromSerial())
                 .setEmpty(tablesOf(rows, target.toBuilder().setSerial(0).build(), 1)
                         .isEmpty());
