@@ -3,7 +3,6 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.model.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -40,12 +39,7 @@ class NameRoutesTest extends GatewayTestBase {
         List<String> names = acme.caller.get(namespaces + "/ns/tables").ok().findValuesAsText("name");
 
         assertThat(renamed).isTrue();
-        KnownBug.stillFails(
-                "the renamed table",
-                () -> assertThat(names)
-                        .filteredOn(name -> !name.startsWith("n"))
-                        .as("the renamed table")
-                        .hasSize(1));
+        assertThat(names).filteredOn(name -> !name.startsWith("n")).containsExactly("t");
     }
 
     @Test

@@ -260,6 +260,21 @@ class ResendsIT {
         assertThat(create.send("POST").statusCode()).isEqualTo(403);
     }
 
+    @Test
+    void anEnginesChangeThatFoundNoTableDoesNotLandOnceTheTableHasItsNameBack() throws Exception {
+        post(TABLES, "{'name':'t','schema':%s}", SCHEMA).answer();
+        Keyed change = setOwner(tenant.table(NAME), "ann");
+        TableIdentifier away = TableIdentifier.of("app", "away");
+        tenant.renameTable(NAME, away);
+        assertThat(change.send().statusCode()).isEqualTo(404);
+        tenant.renameTable(away, NAME);
+
+        HttpResponse<String> late = change.send();
+
+        assertThat(late.statusCode()).isEqualTo(400);
+        assertThat(late.body()).contains("use a new key");
+    }
+
     private Keyed setOwner(Table table, String owner) {
         return post(
                 TABLES + "/t",

@@ -43,6 +43,8 @@ final class ChoreRows {
             finish(chore.getId(), rows);
             if (chore.hasForgetKey()) {
                 forgetKey(chore, keyLifetimeMs, position, rows);
+            } else if (chore.hasForgetRename()) {
+                RenameRows.forget(chore, rows);
             } else if (!chore.hasSettle() || NameRows.isPending(chore.getSettle(), rows)) {
                 reply.addChores(postpone(chore, LEASE_MS, position, rows));
             }

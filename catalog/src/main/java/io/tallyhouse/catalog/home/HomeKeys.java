@@ -25,6 +25,8 @@ final class HomeKeys {
     private static final int KEYRING = 0x85;
     private static final int AUDIT = 0x86;
     private static final int DROPPED_TABLE = 0x87;
+    private static final int PENDING_RENAME = 0x88;
+    private static final int SETTLED_RENAME = 0x89;
 
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
@@ -68,6 +70,14 @@ final class HomeKeys {
 
     static byte[] name(int tenant, boolean view, TableName name) {
         return append(namesIn(tenant, view, name.getNamespaceList()), name.getName());
+    }
+
+    static byte[] pendingRenames(int tenant, boolean views, List<String> from) {
+        return renames(start(tenant, PENDING_RENAME), views, from);
+    }
+
+    static byte[] settledRenames(int tenant, boolean views, List<String> from) {
+        return renames(start(tenant, SETTLED_RENAME), views, from);
     }
 
     static byte[] droppedTable(int tenant, long serial) {
@@ -136,6 +146,10 @@ final class HomeKeys {
 
     private static byte[] start(int tenant, int kind) {
         return Bytes.concat(Ints.toByteArray(tenant), new byte[] {(byte) kind});
+    }
+
+    private static byte[] renames(byte[] start, boolean views, List<String> namespace) {
+        return within(Bytes.concat(start, new byte[] {(byte) (views ? 1 : 0)}), namespace);
     }
 
     private static byte[] within(byte[] start, List<String> levels) {

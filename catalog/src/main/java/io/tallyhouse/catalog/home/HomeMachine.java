@@ -144,6 +144,7 @@ public final class HomeMachine implements StateMachine {
                         .orElseGet(() -> NameRows.check(query.getRehearse().getReserve(), rows));
             case NAME -> NameRows.find(tenant, query.getName(), rows);
             case NAMES -> NameRows.list(tenant, query.getNames(), rows);
+            case STEADY_NAMES -> RenameRows.list(tenant, query.getSteadyNames(), position, rows);
             case WAS_DROPPED -> NameRows.wasDropped(tenant, query.getWasDropped(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);

@@ -6,11 +6,9 @@ import io.tallyhouse.catalog.home.proto.Allocation;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
-import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.NameBinding;
 import io.tallyhouse.catalog.home.proto.NameChange;
 import io.tallyhouse.catalog.home.proto.NameLookup;
-import io.tallyhouse.catalog.home.proto.NameRow;
 import io.tallyhouse.catalog.table.TableLifecycle;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -19,10 +17,7 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -167,31 +162,7 @@ final class HomeNames implements Names {
 
     @Override
     public Page<String> list(Tenant tenant, Kind kind, List<String> namespace, String after, int limit) {
-        NameRules.checkNamespace(namespace);
-        Listing.Builder listing = Listing.newBuilder()
-                .addAllNamespace(namespace)
-                .setViews(kind == Kind.VIEW)
-                .setAfter(after)
-                .setLimit(limit);
-        HomeReply listed = shards.query(tenant, HomeQuery.newBuilder().setNames(listing));
-        // One answer a change, so that a page never shows a table under both of its names.
-        Map<NameChange, Optional<TableName>> presentNames = new HashMap<>();
-        List<String> names = new ArrayList<>();
-        for (int i = 0; i < listed.getNamesCount(); i++) {
-            NameRow row = listed.getNameRows(i);
-            TableName name = TableName.newBuilder()
-                    .addAllNamespace(namespace)
-                    .setName(listed.getNames(i))
-                    .build();
-            if (!row.hasPending()
-                    || presentNames
-                            .computeIfAbsent(
-                                    row.getPending(), change -> settler.presentName(tenant.homeShard(), change))
-                            .equals(Optional.of(name))) {
-                names.add(name.getName());
-            }
-        }
-        return HomeShards.page(names, listed);
+        return new NameListing(settler).page(tenant, kind, namespace, after, limit);
     }
 
     private Step renaming(TableId table) {

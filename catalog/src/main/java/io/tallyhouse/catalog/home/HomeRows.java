@@ -27,7 +27,7 @@ final class HomeRows {
     static boolean page(Rows rows, byte[] prefix, Listing listing, BiConsumer<String, byte[]> visitor) {
         byte[] from = HomeKeys.append(prefix, listing.getAfter() + '\0');
         try (Rows.Cursor cursor = rows.scan(from, HomeKeys.endOfNames(prefix))) {
-            int limit = Math.clamp(listing.getLimit(), 1, Page.MAX_ITEMS);
+            int limit = pageSize(listing);
             for (int count = 0; count < limit && cursor.valid(); count++) {
                 byte[] key = cursor.key();
                 visitor.accept(new String(key, prefix.length, key.length - prefix.length, UTF_8), cursor.value());
@@ -35,6 +35,10 @@ final class HomeRows {
             }
             return cursor.valid();
         }
+    }
+
+    static int pageSize(Listing listing) {
+        return Math.clamp(listing.getLimit(), 1, Page.MAX_ITEMS);
     }
 
     /** The value of the first name under a prefix. */

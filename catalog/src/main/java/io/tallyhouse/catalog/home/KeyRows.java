@@ -28,7 +28,9 @@ final class KeyRows {
         Optional<KeyRow> known =
                 HomeRows.get(rows, HomeKeys.requestKey(command.getTenant(), key.getKey()), KeyRow.parser());
         if (known.isEmpty()) {
-            KeyLifetimes.requireRecent(key.getKey(), position.wallTimeMs(), command.getKeyLifetimeMs());
+            // A binding changes nothing, and leads to a table that may have kept the client's key for longer.
+            String dated = command.hasBind() ? key.getKey() : KeyLifetimes.origin(key.getKey());
+            KeyLifetimes.requireRecent(dated, position.wallTimeMs(), command.getKeyLifetimeMs());
         }
         if (known.filter(row -> row.getFingerprint() != key.getFingerprint()).isPresent()) {
             throw Failure.INVALID.because("request key " + key.getKey() + " was used for a different request");

@@ -77,6 +77,7 @@ final class NameRows {
             rows.put(key(change, change.getTo()), row.toByteArray());
         }
         KeyRows.start(change, rows);
+        RenameRows.reserved(change, rows);
         ChoreRows.add(
                 Chore.newBuilder().setTenant(change.getTenant()).setSettle(change), ChoreRows.LEASE_MS, position, rows);
         return HomeReply.newBuilder().setReserved(change).build();
@@ -107,6 +108,7 @@ final class NameRows {
             if (applied) {
                 AuditRows.add(change.getTenant(), act(change), position, rows);
             }
+            RenameRows.settled(change, applied, position, rows);
             KeyRows.settle(command, position, rows);
             ChoreRows.finish(change.getId(), rows);
         }

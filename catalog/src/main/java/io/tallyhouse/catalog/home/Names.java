@@ -80,6 +80,10 @@ public interface Names {
         drop(tenant, kind, name, Optional.empty(), key);
     }
 
-    /** The names in a namespace that sort above {@code after}. */
+    /**
+     * A page of the names in a namespace. A table that is renamed between pages is in them once.
+     *
+     * @param after a name to start above, or where the last page said to resume
+     */
     Page<String> list(Tenant tenant, Kind kind, List<String> namespace, String after, int limit);
 }

@@ -59,7 +59,8 @@ record Sweeper(HomeShards shards, Settler settler, TenantChores tenants) {
                 shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
                 yield true;
             }
-            case FORGET_KEY, WORK_NOT_SET -> throw new IllegalStateException("not a sweeper's chore: " + chore);
+            case FORGET_KEY, FORGET_RENAME, WORK_NOT_SET ->
+                throw new IllegalStateException("not a sweeper's chore: " + chore);
         };
         if (done) {
             shards.propose(shard, HomeCommand.newBuilder().setFinishChore(chore.getId()));

@@ -46,7 +46,7 @@ public final class Tenants {
     }
 
     /** Only the secret's hash is kept. A resend with the same secret gets the first answer while that holds. */
-    public Client create(String name, String secret) {
+    public Client create(String name, String secret, Optional<RequestKey> key) {
         NameRules.checkShortName("a tenant's", name);
         List<Integer> homes = shardCount.knownShards();
         if (homes.isEmpty()) {
@@ -57,16 +57,24 @@ public final class Tenants {
                 .setHomeShard(homes.get(random.nextInt(homes.size())))
                 .setSecretSha256(Credentials.hash(secret));
         doubts.skipTenantIdsOnce();
-        return enrol(toRegistry(settingSecret(wanted).setRegister(wanted)));
+        return enrol(toRegistry(settingSecret(wanted, key).setRegister(wanted)));
+    }
+
+    public Client create(String name, String secret) {
+        return create(name, secret, Optional.empty());
+    }
+
+    public Client replaceSecret(String name, String secret) {
+        return replaceSecret(name, secret, Optional.empty());
     }
 
     /** Sets the secret of the first credential, with no overlap. */
-    public Client replaceSecret(String name, String secret) {
+    public Client replaceSecret(String name, String secret, Optional<RequestKey> key) {
         Registration.Builder wanted = Registration.newBuilder()
                 .setName(name)
                 .setSecretSha256(Credentials.hash(secret))
                 .setGeneration(atHome(name).getAccount().getGeneration());
-        return enrol(toRegistry(settingSecret(wanted).setReplaceSecret(wanted)));
+        return enrol(toRegistry(settingSecret(wanted, key).setReplaceSecret(wanted)));
     }
 
     /** The same answer for an unknown client as for a wrong secret. */
@@ -213,9 +221,11 @@ public final class Tenants {
     }
 
     /** The secret's hash serves as the request's key, so that a resend undoes no later replacement or deletion. */
-    private static HomeCommand.Builder settingSecret(Registration.Builder wanted) {
+    private static HomeCommand.Builder settingSecret(Registration.Builder wanted, Optional<RequestKey> key) {
         String hash = HexFormat.of().formatHex(wanted.getSecretSha256().toByteArray());
-        return HomeCommand.newBuilder().setKey(RequestKey.newBuilder().setKey(wanted.getName() + " " + hash));
+        String dated = KeyLifetimes.derived(
+                wanted.getName() + " " + hash, key.map(RequestKey::getKey).orElse(""));
+        return HomeCommand.newBuilder().setKey(RequestKey.newBuilder().setKey(dated));
     }
 
     Client enrol(Registration registered) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -86,6 +87,11 @@ final class MemoryHome {
                         refusal -> assertThat(refusal.failure())
                                 .as(refusal.getMessage())
                                 .isEqualTo(expected));
+    }
+
+    /** A UUIDv7 of the present moment. */
+    Optional<RequestKey> datedKey() {
+        return key(new UUID(groups.clock().millis() << 16 | 0x7000, Long.MIN_VALUE).toString());
     }
 
     Tenant newTenant(String name) {

@@ -8,6 +8,7 @@ import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.model.Failure;
@@ -37,6 +38,17 @@ class NameIdentityTest {
 
     private final MemoryHome cluster = new MemoryHome(3);
     private final Tenant tenant = cluster.tenant;
+
+    @Test
+    void aStagedTableGetsNoNameByAKeyThatIsDerivedFromOneTooOld() {
+        Optional<RequestKey> binding = MemoryHome.key(
+                KeyLifetimes.derived("binding", cluster.datedKey().orElseThrow().getKey()));
+        TableId staged =
+                cluster.names.stage(cluster.tenant, name("late"), _ -> MemoryHome.definition(1), Optional.empty());
+        cluster.sweepAfter(Duration.ofHours(2));
+
+        assertFails(Failure.EXPIRED, () -> cluster.names.publish(cluster.tenant, staged, name("late"), binding));
+    }
 
     @Test
     void racingCreatesHaveOneWinnerForEachNameHoweverAlike() {

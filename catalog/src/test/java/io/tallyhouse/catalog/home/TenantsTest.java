@@ -16,6 +16,7 @@ import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
@@ -134,6 +135,22 @@ class TenantsTest {
                         .items())
                 .extracting(AuditEntry::getAction)
                 .containsExactly("suspend", "resume");
+    }
+
+    @Test
+    void aResendThatHasOutlivedItsKeyRevivesNoSecretAndNoTenant() {
+        Optional<RequestKey> key = cluster.datedKey();
+        tenants.replaceSecret("acme", "retired", key);
+        Client current = tenants.replaceSecret("acme", "current");
+        tenants.create("gone", "secret", key);
+        tenants.delete("gone", Optional.empty());
+        cluster.sweepAfter(Duration.ofHours(2));
+
+        assertFails(Failure.EXPIRED, () -> tenants.replaceSecret("acme", "retired", key));
+        assertFails(Failure.EXPIRED, () -> tenants.create("gone", "secret", key));
+
+        assertThat(tenants.isCurrent(current)).isTrue();
+        assertFails(Failure.NOT_FOUND, () -> tenants.status("gone"));
     }
 
     @Test

@@ -121,10 +121,12 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
             return backend.onTable(request, table -> iceberg.committer().commit(table, commit));
         } catch (RequestException refusal) {
             // The table may have lost the name since an earlier copy of this request landed.
-            return meant.filter(table -> refusal.failure() == Failure.NO_SUCH_TABLE
-                            && iceberg.committer().wasApplied(table, commit))
-                    .map(Applied::new)
+            TableId table = meant.filter(_ -> refusal.failure() == Failure.NO_SUCH_TABLE)
                     .orElseThrow(() -> refusal);
+            backend.catalog()
+                    .commits()
+                    .firstAnswerOrRefuse(new TableRef(table, request.tableName()), commit.keys(), refusal);
+            return new Applied(table);
         }
     }
 

@@ -50,11 +50,12 @@ record ViewHandlers(Names names, Views views) {
                     view -> views.commit(view, update, request.requestKey())));
         } catch (RequestException refusal) {
             // The view may have lost the name since an earlier copy of this request landed.
-            return afterChange(Views.uuidIn(update)
+            TableId view = Views.uuidIn(update)
                     .flatMap(request.tenant()::tableWithUuid)
-                    .filter(view ->
-                            refusal.failure() == Failure.NO_SUCH_VIEW && views.wasApplied(view, request.requestKey()))
-                    .orElseThrow(() -> refusal));
+                    .filter(_ -> refusal.failure() == Failure.NO_SUCH_VIEW)
+                    .orElseThrow(() -> refusal);
+            views.refuseUnlessApplied(new TableRef(view, request.tableName()), request.requestKey(), refusal);
+            return afterChange(view);
         }
     }
 

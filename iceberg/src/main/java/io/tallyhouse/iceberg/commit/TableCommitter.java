@@ -72,7 +72,7 @@ public final class TableCommitter {
         }
     }
 
-    public boolean wasApplied(TableId table, CommitRequest request) {
+    private boolean wasApplied(TableId table, CommitRequest request) {
         return catalog.commits().firstAnswer(table, request.keys()).isPresent();
     }
 

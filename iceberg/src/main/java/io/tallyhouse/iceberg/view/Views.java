@@ -73,7 +73,7 @@ public final class Views {
             }
         } catch (RequestException refusal) {
             TableRef meant = view.orMeant(uuidIn(request));
-            catalog.commits().firstAnswerOrRefuse(meant, keys, refusal);
+            refuseUnlessApplied(meant, key, refusal);
             return meant.id();
         }
         throw Failure.UNAVAILABLE.because("other changes of the view kept getting in first");
@@ -102,8 +102,8 @@ public final class Views {
         }
     }
 
-    public boolean wasApplied(TableId view, Optional<RequestKey> key) {
-        return catalog.commits().firstAnswer(view, key.stream().toList()).isPresent();
+    public void refuseUnlessApplied(TableRef view, Optional<RequestKey> key, RequestException refusal) {
+        catalog.commits().firstAnswerOrRefuse(view, key.stream().toList(), refusal);
     }
 
     /** The UUID of the view that the client means, if it says. */
