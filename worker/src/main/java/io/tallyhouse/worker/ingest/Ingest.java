@@ -104,8 +104,24 @@ public final class Ingest implements EventSink, AutoCloseable {
                         .schema());
     }
 
-    /** Answers at least one post. A batch that loses to a change of the table is made again from the posts' text. */
+    /** Answers at least one post. A refusal that its key would keep is given only to a post that has met it alone. */
     private void land(TableRef table, List<Waiting> posts) {
+        try {
+            landTogether(table, posts);
+        } catch (RequestException refusal) {
+            if (!refusal.failure().isKept()) {
+                throw refusal;
+            }
+            if (posts.size() == 1) {
+                posts.getFirst().answer.completeExceptionally(refusal);
+            } else {
+                land(table, posts.subList(0, posts.size() / 2));
+            }
+        }
+    }
+
+    /** A batch that loses to a change of the table is made again from the posts' text. */
+    private void landTogether(TableRef table, List<Waiting> posts) {
         for (int conflicts = 0; posts.stream().noneMatch(post -> post.answer.isDone()); conflicts++) {
             if (conflicts == MAX_CONFLICTS) {
                 throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
@@ -134,7 +150,8 @@ public final class Ingest implements EventSink, AutoCloseable {
                     Suppliers.memoize(() -> EventDefinitions.formerIds(definition)));
             return encoders.run(id.tenant(), memory -> Batch.write(store, id, layout, columns, posts, memory));
         } catch (RequestException failed) {
-            throw failed.failure() == Failure.UNKNOWN
+            // What has expired is the definition that the batch began with.
+            throw failed.failure() == Failure.UNKNOWN || failed.failure() == Failure.EXPIRED
                     ? Failure.UNAVAILABLE.because("the events could not be written", failed)
                     : failed;
         }

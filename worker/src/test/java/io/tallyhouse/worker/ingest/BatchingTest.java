@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.worker.TestTable;
@@ -106,6 +107,38 @@ class BatchingTest {
         assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("use a new key");
         assertThat(answers.getLast().join().rows()).isOne();
         assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aPostThatMakesItsBatchTooLargeFailsNoOther() {
+        // The definition is then as large as it may be, so it can gain no column.
+        table.alter(definition -> {
+            int most = 1 << 20;
+            Definition padded =
+                    definition.putProperties("pad", "x".repeat(most)).build();
+            int excess = padded.getSerializedSize() - padded.getNames().getSerializedSize() - most;
+            return definition.putProperties("pad", "x".repeat(most - excess));
+        });
+        List<CompletableFuture<Receipt>> answers =
+                together(Map.entry("a", "{'id':1}"), Map.entry("wide", "{'id':90,'x':1}"), Map.entry("b", "{'id':2}"));
+
+        assertThatThrownBy(answers.get(1)::join).hasMessageContaining("1 MB");
+        assertThat(answers.getFirst().join().rows()).isOne();
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void aDefinitionThatExpiresUnderABatchIsNotFinalForThePost() {
+        sender.calls.once("after allowWrites", () -> {
+            throw Failure.EXPIRED.because("version 1 of the table's definition is not kept");
+        });
+
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", "{'id':1}"))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+        assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
     }
 
     @Test
