@@ -12,7 +12,6 @@ import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Json;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.tests.harness.Events;
@@ -360,9 +359,7 @@ class PostedFilesIT {
         table.appendFile(damaged, UUID.randomUUID());
 
         assertThat(sql("SELECT sum(id) FROM t")).isEqualTo("4500");
-        String found = sql("SELECT count(*) FROM t WHERE id = 7");
-        KnownBug.stillFails(
-                "the rows found", () -> assertThat(found).as("the rows found").isEqualTo("100"));
+        assertThat(sql("SELECT count(*) FROM t WHERE id = 7")).isEqualTo("100");
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsModes;
@@ -76,9 +77,13 @@ public final class FileShape {
                                 && !isFloating(spec.schema().findType(field.sourceId()))));
     }
 
-    /** Compares the footer with the rows that it is then given. */
-    public FooterAudit audit(PostedFooter footer) {
-        return new FooterAudit(footer, leaves, schema);
+    /**
+     * Compares a file that could be kept with the rows that it is then given.
+     *
+     * @param memory is told how many bytes the file's indexes take, as they are decoded and let go
+     */
+    public FooterAudit audit(PostedFooter footer, LongConsumer memory) {
+        return new FooterAudit(footer, leaves, schema, memory);
     }
 
     /** By the footer alone. Empty if the file's rows must be written anew. */

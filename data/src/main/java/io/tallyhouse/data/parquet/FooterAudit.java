@@ -1,49 +1,38 @@
 package io.tallyhouse.data.parquet;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.data.parquet.ColumnFit.Leaf;
-import io.tallyhouse.model.catalog.Bounds;
-import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.NaNUtil;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
 
-/** Holds a file's rows against the statistics of their row groups, and counts the NaNs that a footer leaves out. */
+/** Holds a file's rows against its statistics, filters and indexes, and counts the NaNs that a footer leaves out. */
 public final class FooterAudit {
-    /** What one row group says of one column. */
-    private static final class Claim {
-        final FooterColumn stated;
-        long nulls;
-
-        Claim(FooterColumn stated) {
-            this.stated = stated;
-        }
-    }
-
     private final PostedFooter footer;
-    private final List<Leaf> leaves;
-    private final Types.StructType columns;
+    private final Schema schema;
+    private final ChunkIndexes indexes;
     private final Iterator<RowGroup> groups;
     private final Map<Integer, Long> nans = new HashMap<>();
-    private Map<Integer, Claim> claims = Map.of();
-    private long rowsLeft;
+    private final Map<Integer, ChunkAudit> chunks = new HashMap<>();
+    private long rowsInGroup;
+    private long row;
     private boolean holds = true;
 
-    FooterAudit(PostedFooter footer, List<Leaf> leaves, Schema schema) {
+    FooterAudit(PostedFooter footer, List<Leaf> leaves, Schema schema, LongConsumer memory) {
         this.footer = footer;
-        this.leaves = leaves;
-        this.columns = schema.asStruct();
+        this.schema = schema;
+        this.indexes = new ChunkIndexes(footer, memory);
         this.groups = footer.groups().iterator();
         leaves.stream()
                 .filter(leaf -> leaf.type() instanceof Types.FloatType || leaf.type() instanceof Types.DoubleType)
@@ -51,14 +40,18 @@ public final class FooterAudit {
     }
 
     /** Takes the file's next row, in the table's schema. */
-    public void add(StructLike row) {
-        if (rowsLeft == 0) {
+    public void add(StructLike values) {
+        if (holds && row == rowsInGroup) {
             begin(groups.next());
         }
-        visit(row, columns);
-        if (--rowsLeft == 0) {
-            holds &= claims.values().stream()
-                    .allMatch(claim -> claim.stated.nulls() < 0 || claim.stated.nulls() == claim.nulls);
+        if (!holds) {
+            return;
+        }
+        visitFields(values, schema.columns(), false);
+        if (++row == rowsInGroup) {
+            holds = chunks.values().stream().allMatch(ChunkAudit::holds);
+            chunks.clear();
+            indexes.release();
         }
     }
 
@@ -73,38 +66,56 @@ public final class FooterAudit {
     }
 
     private void begin(RowGroup group) {
-        rowsLeft = group.num_rows;
-        claims = leaves.stream()
-                .collect(Collectors.toMap(
-                        Leaf::fieldId,
-                        leaf -> new Claim(FooterColumn.of(
-                                footer, List.of(group), leaf.position(), leaf.type(), leaf.mayBeNull()))));
+        rowsInGroup = group.num_rows;
+        row = 0;
+        try {
+            for (int position = 0; position < group.columns.size(); position++) {
+                SchemaElement stored = footer.leaves().get(position);
+                NestedField field = schema.findField(stored.field_id);
+                if (field != null) {
+                    PlainValues plain = new PlainValues(stored, field.type());
+                    chunks.put(field.fieldId(), new ChunkAudit(footer, group.columns.get(position), plain, indexes));
+                }
+            }
+        } catch (TException damagedIndex) {
+            holds = false;
+        }
     }
 
-    private void visit(@Nullable StructLike struct, Types.StructType type) {
-        for (int position = 0; position < type.fields().size(); position++) {
-            Types.NestedField field = type.fields().get(position);
-            Object value = struct == null ? null : struct.get(position, Object.class);
-            Claim claim = claims.get(field.fieldId());
-            if (field.type() instanceof Types.StructType inner) {
-                visit((StructLike) value, inner);
-            } else if (claim != null && value == null) {
-                claim.nulls++;
-            } else if (claim != null && NaNUtil.isNaN(value)) {
-                nans.merge(field.fieldId(), 1L, Long::sum);
-            } else if (claim != null && value != null) {
-                holds &= isWithin(claim.stated, value, field.type());
+    private void visitFields(@Nullable StructLike struct, List<NestedField> fields, boolean lacksList) {
+        for (int position = 0; position < fields.size(); position++) {
+            visit(struct == null ? null : struct.get(position, Object.class), fields.get(position), lacksList);
+        }
+    }
+
+    private void visit(@Nullable Object value, NestedField field, boolean lacksList) {
+        switch (field.type()) {
+            case Types.StructType struct -> visitFields((StructLike) value, struct.fields(), lacksList);
+            case Types.ListType list ->
+                visitAll(
+                        value == null ? List.of() : (Collection<?>) value,
+                        list.fields().getFirst());
+            case Types.MapType map -> {
+                Map<?, ?> entries = value == null ? Map.of() : (Map<?, ?>) value;
+                visitAll(entries.keySet(), map.fields().getFirst());
+                visitAll(entries.values(), map.fields().getLast());
+            }
+            default -> {
+                ChunkAudit chunk = chunks.get(field.fieldId());
+                if (chunk != null) {
+                    chunk.add(row, value, lacksList);
+                }
+                if (NaNUtil.isNaN(value)) {
+                    nans.computeIfPresent(field.fieldId(), (_, count) -> count + 1);
+                }
             }
         }
     }
 
-    private static boolean isWithin(FooterColumn stated, Object value, Type type) {
-        if (stated.lower() == null || stated.upper() == null) {
-            return true;
+    private void visitAll(Collection<?> values, NestedField field) {
+        if (values.isEmpty()) {
+            visit(null, field, true);
         }
-        ByteString bytes = UnsafeByteOperations.unsafeWrap(
-                value instanceof ByteBuffer raw ? raw : Conversions.toByteBuffer(type, value));
-        return Bounds.compare(Bounds.orderOf(type), stated.lower(), bytes) <= 0
-                && Bounds.compare(Bounds.orderOf(type), bytes, stated.upper()) <= 0;
+        values.forEach(value -> visit(value, field, false));
     }
 }

@@ -32,7 +32,7 @@ public final class PostedFooter {
     private static final int MAX_BYTES = 4 << 20;
 
     /** The most that a byte of a footer takes on the heap once it is decoded. */
-    private static final int HEAP_BYTES_PER_BYTE = 32;
+    static final int HEAP_BYTES_PER_BYTE = 32;
 
     private static final int MAX_DEPTH = 200;
     private static final int MAX_PROBLEM_CHARACTERS = 300;
@@ -45,7 +45,7 @@ public final class PostedFooter {
     private final int pagesEnd;
     private final FileMetaData metadata = new FileMetaData();
     private final List<RowGroup> groups = new ArrayList<>();
-    private int leaves;
+    private final List<SchemaElement> leaves = new ArrayList<>();
     private long values;
     private long pageBytes;
     private boolean hasChecksums = true;
@@ -97,6 +97,15 @@ public final class PostedFooter {
         return file.length;
     }
 
+    /** Its positions are those in the file. */
+    ByteBuffer bytes(long offset, long length) {
+        return ByteBuffer.wrap(file, (int) offset, (int) length);
+    }
+
+    List<SchemaElement> leaves() {
+        return leaves;
+    }
+
     /** Those that have rows. Each has a chunk for each leaf of the schema, in order. */
     List<RowGroup> groups() {
         return groups;
@@ -109,7 +118,7 @@ public final class PostedFooter {
     /** Without this, Parquet gives a column's bounds no meaning. */
     boolean isOrderedByType(int leaf) {
         return metadata.isSetColumn_orders()
-                && metadata.column_orders.size() == leaves
+                && metadata.column_orders.size() == leaves.size()
                 && metadata.column_orders.get(leaf).isSetTYPE_ORDER();
     }
 
@@ -162,7 +171,7 @@ public final class PostedFooter {
         checkChildren(nodes.next(), nodes, new ArrayList<>(), false);
         require(!nodes.hasNext(), "its schema has columns outside the root");
         for (RowGroup group : groups) {
-            require(group.columns.size() == leaves, "a row group has other columns than the schema");
+            require(group.columns.size() == leaves.size(), "a row group has other columns than the schema");
         }
     }
 
@@ -182,7 +191,7 @@ public final class PostedFooter {
                 for (RowGroup group : groups) {
                     checkChunk(group, node, path, repeats);
                 }
-                leaves++;
+                leaves.add(node);
             } else {
                 checkChildren(node, nodes, path, repeats);
             }
@@ -191,7 +200,7 @@ public final class PostedFooter {
     }
 
     private void checkChunk(RowGroup group, SchemaElement leaf, List<String> path, boolean repeats) throws TException {
-        ColumnChunk place = group.columns.get(leaves);
+        ColumnChunk place = group.columns.get(leaves.size());
         ColumnMetaData chunk = place.meta_data;
         require(!place.isSetFile_path() || place.file_path.isEmpty(), "its pages are in another file");
         require(
@@ -207,7 +216,7 @@ public final class PostedFooter {
         pageBytes += bytes;
         require(pageBytes <= pagesEnd, "its columns overlap");
         require(
-                countValues(ByteBuffer.wrap(file, (int) start, (int) bytes)) == chunk.num_values,
+                countValues(bytes(start, bytes)) == chunk.num_values,
                 "a column's pages do not add up to its count of values");
         values += chunk.num_values;
     }
@@ -228,15 +237,19 @@ public final class PostedFooter {
             }
             hasChecksums &= page.isSetCrc();
             pages.position(pages.position() + bytes);
-            int inPage = switch (page.type) {
-                case DATA_PAGE -> page.data_page_header.num_values;
-                case DATA_PAGE_V2 -> page.data_page_header_v2.num_values;
-                case DICTIONARY_PAGE, INDEX_PAGE -> 0;
-            };
+            int inPage = values(page);
             require(inPage >= 0, "a page's count of values is negative");
             count += inPage;
         }
         return count;
+    }
+
+    static int values(PageHeader page) {
+        return switch (page.type) {
+            case DATA_PAGE -> page.data_page_header.num_values;
+            case DATA_PAGE_V2 -> page.data_page_header_v2.num_values;
+            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+        };
     }
 
     private static void require(boolean condition, String problem) {

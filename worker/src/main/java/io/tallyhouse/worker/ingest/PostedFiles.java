@@ -70,9 +70,7 @@ final class PostedFiles implements AutoCloseable {
                                 .map(file -> new Described(file, footer.hasChecksums())))
                 .flatMap(described -> trustFooter && described.hasChecksums()
                         ? Optional.of(described.file())
-                        : rewriters.run(
-                                table.tenant(),
-                                memory -> audit(table, layout, new PostedRows(content, layout, memory), location)))
+                        : rewriters.run(table.tenant(), memory -> audit(table, layout, content, location, memory)))
                 .map(file -> new NewObject(FileEntries.of(table, layout, file), content));
         List<NewObject> files = whole.map(List::of)
                 .orElseGet(() -> rewriters.run(
@@ -104,9 +102,11 @@ final class PostedFiles implements AutoCloseable {
     }
 
     /** Empty if the footer is untrue of the rows. */
-    private Optional<DataFile> audit(TableId table, TableLayout layout, PostedRows rows, String location) {
+    private Optional<DataFile> audit(
+            TableId table, TableLayout layout, byte[] content, String location, Encoders.Allowance memory) {
+        PostedRows rows = new PostedRows(content, layout, memory);
         FileShape shape = shape(table, layout, rows.footer());
-        FooterAudit audit = shape.audit(rows.footer());
+        FooterAudit audit = shape.audit(rows.footer(), memory::use);
         rows.forEach(readers, (row, _) -> audit.add(row));
         return audit.holds() ? shape.describe(rows.footer(), location, audit.nans()) : Optional.empty();
     }
