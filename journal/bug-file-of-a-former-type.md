@@ -29,8 +29,12 @@ It costs one or two reads for each such file, four files at a time, which was no
 A later independent tester (a model), on the clients, tried 196 pairs of types and got one through: a file of text landed in a column that had become binary, and SQL then refused the column.
 The Java reader takes any bytes for `binary`, and the check had added only the other direction. It now refuses text, JSON, enums and UUIDs for `binary` and `fixed`, as it already did in Avro and ORC files.
 The same tester read in the code that nulls were looked for only in top-level columns. They are now also looked for inside required structs. Inside an optional struct, a list or a map, a count of nulls includes the absent parents,
-so it cannot tell a good file from a bad one. That, and a file committed without counts, would take a read of the rows, which a commit does not do. Refusing every file that stores such a field as optional would stop honest writers, such as DuckDB.
-So this part is open, and `FormerTypesTest#soIsOneWithANullThatNoCountShows` is expected to fail.
+so it cannot tell a good file from a bad one. That, and a file committed without counts, would take a read of the rows. Refusing every file that stores such a field as optional would stop honest writers, such as DuckDB.
+So `RequiredValues` now reads what it must: the footer's counts, and where those leave a doubt, the column's definition levels, which say at what depth a value is null. It decodes no values.
+That happens only in these tables, for a required field that the file stores as optional, and under a place for large schemas. Its time was not measured.
+It refuses a file that would take over 64 MiB at once, 2 GiB or 500 million values in all, or whose footer is over 4 MiB.
+An Avro or ORC file that stores such a field as optional is refused unless its commit counts no nulls there, since Iceberg's writers of those formats follow the table's schema.
+`FormerTypesTest#soIsOneWithANullThatNoCountShows` and the two tests after it show this.
 
 The Java client, and so `tallyhouse read`, was said to fail on ORC. It does refuse such a file, but said only "Format model is not registered". It now names the library that it lacks and the ways round it,
 as `DeletesContractIT#itRefusesAnOrcFileAndSaysWhatItLacks` shows.

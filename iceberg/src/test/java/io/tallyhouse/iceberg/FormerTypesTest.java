@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -44,11 +43,14 @@ import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalOutputFile;
@@ -57,6 +59,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -150,7 +153,7 @@ class FormerTypesTest {
         create(NUMBER);
         append(file(NUMBER)).commit();
         replaceWith(new Schema(isStructOptional ? struct.asOptional() : struct));
-        AppendFiles withNull = append(withANull(file(of(Types.StructType.of(INNER))), INNER));
+        AppendFiles withNull = append(withNulls(file(of(Types.StructType.of(INNER))), INNER.fieldId(), 1));
 
         if (isStructOptional) {
             withNull.commit();
@@ -173,7 +176,49 @@ class FormerTypesTest {
         }
         AppendFiles uncounted = append(upload(Files.readAllBytes(file), ".parquet"));
 
-        KnownBug.stillFails("to raise a throwable", () -> assertThatThrownBy(uncounted::commit));
+        assertThatThrownBy(uncounted::commit).hasMessageContaining("the required column code has nulls");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soIsOneWithANullAmongAbsentStructsAndLists(WriterVersion version, @TempDir Path folder) throws IOException {
+        create(NUMBER);
+        replaceEmptyWith(of(Types.ListType.ofOptional(3, Types.StructType.of(INNER.asRequired()))));
+        MessageType optional =
+                ParquetSchemaUtil.convert(of(Types.ListType.ofOptional(3, Types.StructType.of(INNER))), "t");
+        for (int nullRow : List.of(-1, 0, 333, 999)) {
+            Path file = folder.resolve(nullRow + ".parquet");
+            try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                    .withType(optional)
+                    .withWriterVersion(version)
+                    .withCompressionCodec(CompressionCodecName.ZSTD)
+                    .withPageRowCountLimit(300)
+                    .build()) {
+                for (int row = 0; row < 1000; row++) {
+                    // The first half has short runs of levels, and the second long ones.
+                    writer.write(nested(optional, row == nullRow ? 3 : (row < 500 ? row : row / 50) % 3, row));
+                }
+            }
+            AppendFiles append = append(upload(Files.readAllBytes(file), ".parquet"));
+
+            if (nullRow < 0) {
+                append.commit();
+            } else {
+                assertThatThrownBy(append::commit).hasMessageContaining("the required column a has nulls");
+            }
+        }
+    }
+
+    @Test
+    void soIsAnAvroOrOrcFileThatMayHaveANull() throws IOException {
+        create(TEXT);
+        replaceEmptyWith(new Schema(NestedField.required(1, "code", Types.IntegerType.get())));
+
+        for (DataFile optional : List.of(avroFile(NUMBER), orcFile(ORC_INT))) {
+            assertThatThrownBy(append(optional)::commit).hasMessageContaining("column code as optional");
+        }
+        append(avroFile(lake.engine(table).schema())).commit();
+        append(withNulls(orcFile(ORC_INT), 1, 0)).commit();
     }
 
     @Test
@@ -245,10 +290,25 @@ class FormerTypesTest {
         return new Schema(NestedField.optional(1, "code", type));
     }
 
-    private static DataFile withANull(DataFile file, NestedField field) {
+    /** A row with no list, an empty one, one with a null and a struct, or one with a struct whose field is null. */
+    private static Group nested(MessageType type, int kind, int value) {
+        Group row = new SimpleGroup(type);
+        if (kind > 0) {
+            Group list = row.addGroup(0);
+            if (kind == 2) {
+                list.addGroup(0);
+                list.addGroup(0).addGroup(0).add(0, value);
+            } else if (kind == 3) {
+                list.addGroup(0).addGroup(0);
+            }
+        }
+        return row;
+    }
+
+    private static DataFile withNulls(DataFile file, int fieldId, long nulls) {
         return DataFiles.builder(PartitionSpec.unpartitioned())
                 .copy(file)
-                .withMetrics(new Metrics(1L, null, Map.of(field.fieldId(), 1L), Map.of(field.fieldId(), 1L), null))
+                .withMetrics(new Metrics(1L, null, Map.of(fieldId, 1L), Map.of(fieldId, nulls), null))
                 .build();
     }
 

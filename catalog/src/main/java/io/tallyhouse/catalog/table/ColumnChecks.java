@@ -104,19 +104,18 @@ final class ColumnChecks {
         String location = TablePaths.uri(table, file.getPath());
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
+            NewFileTypes.Source source = new NewFileTypes.Source(store, object, large::take);
             if (Footers.hasTableColumns(file)) {
                 usual.take();
                 return Footers.schema(store, object, () -> {
                             usual.release();
                             large.take();
                         })
-                        .map(footer -> rules.check(footer, file, location))
+                        .map(footer -> rules.check(footer, source, file, location))
                         .orElse(true);
             }
             if (isAvroOrOrc(file) && mayHaveHadOtherTypes(rules.definition())) {
-                // However short they are, their schemas may unpack to megabytes.
-                large.take();
-                rules.checkTypes(store, object, file, location);
+                rules.checkTypes(source, file, location);
             }
             return true;
         }
@@ -182,7 +181,7 @@ final class ColumnChecks {
             TableColumns columns,
             NewFileIds ids) {
         /** False if readers refuse the file. */
-        boolean check(Footers.Stored footer, FileEntry file, String location) {
+        boolean check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
             if (definition.getNames().getReusesNames()) {
                 columns.requireNoReusedName(footer.root(), location);
             }
@@ -197,13 +196,14 @@ final class ColumnChecks {
                 return false;
             }
             if (mayHaveHadOtherTypes(definition)) {
-                new NewFileTypes(schema, columns).requireFit(footer.elements(), file, spec(file.getSpecId()), location);
+                new NewFileTypes(schema, columns)
+                        .requireFit(footer.elements(), source, file, spec(file.getSpecId()), location);
             }
             return true;
         }
 
-        void checkTypes(ObjectStore store, StoredObject object, FileEntry file, String location) {
-            new NewFileTypes(schema, columns).requireFit(store, object, file, spec(file.getSpecId()), location);
+        void checkTypes(NewFileTypes.Source source, FileEntry file, String location) {
+            new NewFileTypes(schema, columns).requireFit(source, file, spec(file.getSpecId()), location);
         }
 
         private PartitionSpec spec(int id) {

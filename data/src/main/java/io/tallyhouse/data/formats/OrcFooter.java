@@ -155,7 +155,8 @@ final class OrcFooter {
         String id = attributes.get("iceberg.id");
         hasIds |= id != null;
         int fieldId = id == null ? -types : Integer.parseInt(id);
-        return NestedField.optional(fieldId, name, type(stored, attributes, depth + 1));
+        NestedField field = NestedField.optional(fieldId, name, type(stored, attributes, depth + 1));
+        return Boolean.parseBoolean(attributes.get("iceberg.required")) ? field.asRequired() : field;
     }
 
     private Type type(UnknownFieldSet stored, Map<String, String> attributes, int depth) throws IOException {
@@ -177,14 +178,19 @@ final class OrcFooter {
             case DATE -> Types.DateType.get();
             case TIMESTAMP -> Types.TimestampType.withoutZone();
             case TIMESTAMP_INSTANT -> Types.TimestampType.withZone();
-            case LIST ->
-                Types.ListType.ofOptional(0, nextField("element", depth).type());
-            case MAP ->
-                Types.MapType.ofOptional(
-                        0,
-                        1,
-                        nextField("key", depth).type(),
-                        nextField("value", depth).type());
+            case LIST -> {
+                NestedField element = nextField("element", depth);
+                yield element.isRequired()
+                        ? Types.ListType.ofRequired(0, element.type())
+                        : Types.ListType.ofOptional(0, element.type());
+            }
+            case MAP -> {
+                Type key = nextField("key", depth).type();
+                NestedField value = nextField("value", depth);
+                yield value.isRequired()
+                        ? Types.MapType.ofRequired(0, 1, key, value.type())
+                        : Types.MapType.ofOptional(0, 1, key, value.type());
+            }
             case STRUCT -> {
                 List<NestedField> fields = new ArrayList<>();
                 for (ByteString name : stored.getField(TYPE_FIELD_NAME).getLengthDelimitedList()) {

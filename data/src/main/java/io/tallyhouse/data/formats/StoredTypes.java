@@ -35,12 +35,19 @@ public record StoredTypes(StructType columns, boolean hasIds) {
         return format == FileFormat.AVRO ? AvroHeader.types(object.size(), file) : OrcFooter.types(object.size(), file);
     }
 
-    /** @param mayLack which required columns the file need not have */
-    public void requireReadAs(StructType table, Predicate<NestedField> mayLack) {
-        requireFields(columns, table, mayLack);
+    /**
+     * @param mayLack which required columns the file need not have
+     * @param mayBeOptional which of them it may store as optional. Its rows are not read, so any other could hold a null
+     */
+    public void requireReadAs(StructType table, Predicate<NestedField> mayLack, Predicate<NestedField> mayBeOptional) {
+        requireFields(columns, table, mayLack, mayBeOptional);
     }
 
-    private void requireFields(Type.NestedType stored, Type.NestedType wanted, Predicate<NestedField> mayLack) {
+    private void requireFields(
+            Type.NestedType stored,
+            Type.NestedType wanted,
+            Predicate<NestedField> mayLack,
+            Predicate<NestedField> mayBeOptional) {
         for (NestedField field : wanted.fields()) {
             NestedField column = wanted.isStructType()
                     ? find(stored.asStructType(), field)
@@ -55,8 +62,12 @@ public record StoredTypes(StructType columns, boolean hasIds) {
                     "column %s does not read as %s",
                     field.name(),
                     field.type());
+            checkArgument(
+                    field.isOptional() || column.isRequired() || mayBeOptional.test(field),
+                    "it stores the required column %s as optional, and no count shows that it has no nulls",
+                    field.name());
             if (field.type().isNestedType()) {
-                requireFields(column.type().asNestedType(), field.type().asNestedType(), mayLack);
+                requireFields(column.type().asNestedType(), field.type().asNestedType(), mayLack, mayBeOptional);
             }
         }
     }

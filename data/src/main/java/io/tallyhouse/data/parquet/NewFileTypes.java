@@ -40,8 +40,12 @@ import org.jspecify.annotations.Nullable;
  * column's field id whatever becomes of its type, so only the footer can tell.
  */
 public record NewFileTypes(Schema schema, TableColumns columns) {
+    /** A new file's object. {@code beforeLargeRead} runs before many megabytes of it may be in memory. */
+    public record Source(ObjectStore store, StoredObject object, Runnable beforeLargeRead) {}
+
     /** @param spec the file's, whose identity fields stand in for columns that it does not store */
-    public void requireFit(List<SchemaElement> footer, FileEntry entry, PartitionSpec spec, String file) {
+    public void requireFit(
+            List<SchemaElement> footer, Source source, FileEntry entry, PartitionSpec spec, String file) {
         try {
             MessageType stored = columns.identify(
                     new ParquetMetadataConverter()
@@ -54,20 +58,32 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
             if (entry.getKind() == FileKind.DATA) {
                 requirePresent(stored, schema.asStruct(), spec);
                 requireNoNull(entry);
+                RequiredValues required = new RequiredValues(stored, schema, withoutNulls(entry));
+                if (required.areInDoubt()) {
+                    source.beforeLargeRead().run();
+                    required.requireIn(source.store(), source.object());
+                }
             }
-        } catch (IOException | RuntimeException unfit) {
+        } catch (RequestException ofTheStore) {
+            throw ofTheStore;
+        } catch (IOException | RuntimeException | StackOverflowError unfit) {
+            // Thrift's generated code skips unknown fields to any depth.
             throw refusal(file, unfit);
         }
     }
 
     /** For an Avro or ORC file. One whose types cannot be read is refused too. */
-    public void requireFit(ObjectStore store, StoredObject object, FileEntry entry, PartitionSpec spec, String file) {
+    public void requireFit(Source source, FileEntry entry, PartitionSpec spec, String file) {
         boolean isData = entry.getKind() == FileKind.DATA;
+        Set<Integer> withoutNulls = withoutNulls(entry);
+        // However short they are, their schemas may unpack to megabytes.
+        source.beforeLargeRead().run();
         try {
-            StoredTypes.read(store, object, FileEntries.format(entry))
+            StoredTypes.read(source.store(), source.object(), FileEntries.format(entry))
                     .requireReadAs(
                             schema.asStruct(),
-                            field -> !isData || spec.identitySourceIds().contains(field.fieldId()));
+                            field -> !isData || spec.identitySourceIds().contains(field.fieldId()),
+                            field -> !isData || withoutNulls.contains(field.fieldId()));
             if (isData) {
                 requireNoNull(entry);
             }
@@ -78,7 +94,7 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
         }
     }
 
-    private static RequestException refusal(String file, Exception unfit) {
+    private static RequestException refusal(String file, Throwable unfit) {
         return Failure.INVALID.because(
                 "file '%s' does not fit the table, whose columns may have been replaced since it was written: %s"
                         .formatted(file, unfit.getMessage()),
@@ -130,6 +146,13 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
                 requirePresent(column.asGroupType(), field.type().asStructType(), spec);
             }
         }
+    }
+
+    private static Set<Integer> withoutNulls(FileEntry entry) {
+        return entry.getColumnsList().stream()
+                .filter(column -> column.hasNullCount() && column.getNullCount() == 0)
+                .map(ColumnMetrics::getFieldId)
+                .collect(Collectors.toSet());
     }
 
     private void requireNoNull(FileEntry entry) {

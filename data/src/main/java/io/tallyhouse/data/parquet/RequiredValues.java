@@ -1,0 +1,211 @@
+package io.tallyhouse.data.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+
+/**
+ * Looks for a null in the fields that a table requires and a file stores as optional. Where no count rules one out, it
+ * reads the definition levels, which say at what depth each value is null. It runs in a node, so every length is bounded.
+ */
+final class RequiredValues {
+    private static final int MAX_FOOTER_BYTES = 4 << 20;
+    private static final int MAX_BYTES_AT_ONCE = 64 << 20;
+    private static final long MAX_BYTES = 2L << 30;
+    private static final long MAX_VALUES = 500_000_000;
+
+    /** The footer's length and the magic number. */
+    private static final int TRAILER_BYTES = 8;
+
+    /** @param required the names of the fields that are null at these definition levels */
+    private record Witness(ColumnDescriptor column, Map<Integer, String> required) {}
+
+    private final Map<List<String>, Witness> witnesses = new HashMap<>();
+    private long bytesRead;
+    private long valuesRead;
+
+    /**
+     * @param file has the table's field ids
+     * @param withoutNulls the fields in which the commit counts none
+     */
+    RequiredValues(MessageType file, Schema schema, Set<Integer> withoutNulls) {
+        for (String[] leaf : file.getPaths()) {
+            ColumnDescriptor column = file.getColumnDescription(leaf);
+            Type.ID leafId = column.getPrimitiveType().getId();
+            if (leafId != null && withoutNulls.contains(leafId.intValue())) {
+                continue;
+            }
+            // A group's first leaf speaks for it.
+            for (int depth = leaf.length; depth > 0; depth--) {
+                String[] path = Arrays.copyOf(leaf, depth);
+                Type stored = file.getType(path);
+                if (depth < leaf.length && !stored.asGroupType().getFieldName(0).equals(leaf[depth])) {
+                    break;
+                }
+                NestedField field = stored.getId() == null
+                        ? null
+                        : schema.findField(stored.getId().intValue());
+                if (field != null && field.isRequired() && stored.isRepetition(Type.Repetition.OPTIONAL)) {
+                    witnesses
+                            .computeIfAbsent(List.of(leaf), _ -> new Witness(column, new HashMap<>()))
+                            .required()
+                            .put(file.getMaxDefinitionLevel(path) - 1, field.name());
+                }
+            }
+        }
+    }
+
+    /** Whether the file must be read to know. */
+    boolean areInDoubt() {
+        return !witnesses.isEmpty();
+    }
+
+    void requireIn(ObjectStore store, StoredObject object) throws IOException {
+        long footerEnd = object.size() - TRAILER_BYTES;
+        int footerBytes = read(store, object, footerEnd, Integer.BYTES).getInt();
+        requireSmall(footerBytes <= MAX_FOOTER_BYTES);
+        FileMetaData footer =
+                StoredFile.decode(read(store, object, footerEnd - footerBytes, footerBytes), new FileMetaData());
+        PageCodecs codecs = new PageCodecs();
+        try {
+            for (RowGroup group : footer.row_groups) {
+                for (ColumnChunk stored : group.columns) {
+                    ColumnMetaData chunk = stored.meta_data;
+                    Witness witness = witnesses.get(chunk.path_in_schema);
+                    if (witness != null && mayHaveNulls(chunk)) {
+                        ByteBuffer pages = read(store, object, StoredFile.start(chunk), chunk.total_compressed_size);
+                        checkPages(pages, chunk, witness, codecs);
+                    }
+                }
+            }
+        } finally {
+            codecs.close();
+        }
+    }
+
+    private static boolean mayHaveNulls(ColumnMetaData chunk) {
+        return chunk.num_values > 0
+                && !(chunk.isSetStatistics() && chunk.statistics.isSetNull_count() && chunk.statistics.null_count == 0);
+    }
+
+    private void checkPages(ByteBuffer pages, ColumnMetaData chunk, Witness witness, PageCodecs codecs)
+            throws IOException {
+        int width = BytesUtils.getWidthFromMaxInt(witness.column().getMaxDefinitionLevel());
+        IntConsumer check = level -> {
+            String field = witness.required().get(level);
+            checkArgument(field == null, "the required column %s has nulls", field);
+        };
+        for (long left = chunk.num_values; left > 0; ) {
+            PageHeader header = StoredFile.decode(pages, new PageHeader());
+            ByteBuffer body = next(pages, header.compressed_page_size);
+            int values = PostedFooter.values(header);
+            checkArgument(values >= 0, "a page's count of values is negative");
+            if (values > 0) {
+                valuesRead += values;
+                requireSmall(valuesRead <= MAX_VALUES);
+                forEachLevel(levels(header, body, chunk, witness.column(), codecs), width, values, check);
+            }
+            left -= values;
+        }
+    }
+
+    private ByteBuffer levels(
+            PageHeader header, ByteBuffer body, ColumnMetaData chunk, ColumnDescriptor column, PageCodecs codecs)
+            throws IOException {
+        if (header.type == PageType.DATA_PAGE_V2) {
+            DataPageHeaderV2 page = header.data_page_header_v2;
+            return body.slice(page.repetition_levels_byte_length, page.definition_levels_byte_length);
+        }
+        DataPageHeader page = header.data_page_header;
+        count(header.uncompressed_page_size);
+        ByteBuffer plain = codecs.decompress(chunk.codec, body, header.uncompressed_page_size)
+                .toInputStream()
+                .slice(header.uncompressed_page_size)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        if (column.getMaxRepetitionLevel() > 0) {
+            var _ = nextLevels(plain, page.repetition_level_encoding);
+        }
+        return nextLevels(plain, page.definition_level_encoding);
+    }
+
+    private static ByteBuffer nextLevels(ByteBuffer page, Encoding encoding) {
+        checkArgument(encoding == Encoding.RLE, "its nulls are encoded as %s, which is not supported", encoding);
+        return next(page, page.getInt());
+    }
+
+    /** Parquet's own decoder allocates whatever a run says, and takes a step for each of its values. */
+    private static void forEachLevel(ByteBuffer runs, int width, int values, IntConsumer each) {
+        for (long left = values; left > 0; ) {
+            long header = 0;
+            for (int shift = 0, part = 0x80; part >= 0x80; shift += 7) {
+                checkArgument(shift < Integer.SIZE, "its levels are damaged");
+                part = Byte.toUnsignedInt(runs.get());
+                header |= (long) (part & 0x7F) << shift;
+            }
+            boolean isPacked = (header & 1) == 1;
+            long count = Math.min(left, (header >> 1) * (isPacked ? Byte.SIZE : 1));
+            left -= count;
+            checkArgument(count > 0, "its levels are damaged");
+            long bits = 0;
+            int bitCount = 0;
+            for (long stored = isPacked ? count : 1; stored > 0; stored--) {
+                for (; bitCount < width; bitCount += Byte.SIZE) {
+                    bits |= Byte.toUnsignedLong(runs.get()) << bitCount;
+                }
+                each.accept((int) (bits & ((1 << width) - 1)));
+                bits >>= width;
+                bitCount -= width;
+            }
+        }
+    }
+
+    private static ByteBuffer next(ByteBuffer bytes, int length) {
+        ByteBuffer part = bytes.slice(bytes.position(), length);
+        bytes.position(bytes.position() + length);
+        return part;
+    }
+
+    private ByteBuffer read(ObjectStore store, StoredObject object, long offset, long length) {
+        checkArgument(offset >= 0 && length > 0 && length <= object.size() - offset, "a part of it lies outside it");
+        count(length);
+        return ByteBuffer.wrap(Footers.read(store, object, offset, (int) length))
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private void count(long bytes) {
+        bytesRead += bytes;
+        requireSmall(bytes >= 0 && bytes <= MAX_BYTES_AT_ONCE && bytesRead <= MAX_BYTES);
+    }
+
+    private static void requireSmall(boolean condition) {
+        checkArgument(
+                condition,
+                "it stores a required column as optional, and is too large to be searched for nulls; write smaller files");
+    }
+}
