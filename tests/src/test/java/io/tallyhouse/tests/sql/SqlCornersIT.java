@@ -5,12 +5,13 @@ import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Names that differ only in case, clauses that leave rows alone, and types inside other types. */
 class SqlCornersIT extends SqlTest {
@@ -75,6 +76,20 @@ class SqlCornersIT extends SqlTest {
     }
 
     @Test
+    void aNullStructInAListHidesNoOther() {
+        run("""
+                CREATE TABLE t AS SELECT [NULL, {k: 1}] AS v, {z: [NULL, {k: 1}]} AS s, [[NULL, {k: 1}]] AS deep,
+                    MAP {1: {k: 1}, 2: NULL} AS m, MAP {1: [NULL, {k: 1}]} AS lists""");
+
+        for (String field : List.of("v[2]", "s.z[2]", "deep[1][2]", "m[1]", "map_values(m)[1]", "lists[1][2]")) {
+            assertRows("SELECT count(*) FROM t WHERE %s.k IS NOT NULL".formatted(field), "1");
+        }
+        assertRows("SELECT v[1] IS NULL, len(v) FROM t", "true|2");
+        run("DELETE FROM t WHERE v[2].k IS NOT NULL");
+        assertRows("SELECT count(*) FROM t", "0");
+    }
+
+    @Test
     void aCollationInAStructIsNotDroppedInSilence() {
         for (String shape :
                 List.of("{f: %s}", "[%s]", "array_value(%s)", "MAP {%s: 1}", "{n: 1, g: [MAP {1: {h: %s}}]}")) {
@@ -119,6 +134,45 @@ class SqlCornersIT extends SqlTest {
                 MERGE INTO t USING (SELECT 1.0 AS id) x USING (id) WHEN MATCHED THEN UPDATE SET s = id
                 WHEN NOT MATCHED BY SOURCE THEN DELETE""");
 
-        KnownBug.stillFails("1|1.0", () -> assertSameAsPlain("FROM t"));
+        assertSameAsPlain("FROM t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHEN NOT MATCHED BY SOURCE THEN UPDATE SET s = id",
+                "WHEN NOT MATCHED BY SOURCE THEN DO NOTHING",
+                "WHEN NOT MATCHED BY SOURCE THEN DELETE WHEN NOT MATCHED THEN DO NOTHING"
+            })
+    void theOtherClausesDecideWhoseItIsButNotWhatAPositionMeans(String others) {
+        both("CREATE TABLE t AS SELECT range AS id, 7 AS k, '' AS s FROM range(3) UNION ALL SELECT NULL, 7, ''");
+        both("""
+                MERGE INTO t USING (SELECT unnest([1.0, 5.0, NULL]) AS id, 'x' AS x, 7.0 AS k) USING (id, k)
+                WHEN MATCHED THEN UPDATE SET s = concat_ws(' ', id, k, #2, t.id)
+                """ + others);
+
+        assertSameAsPlain("FROM t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "['\"a\"', '{\"x\": \"it''s, b\"}', 'null', NULL]",
+                "'[\"a\", 1, \"q\\\"x\", {\"x\": \"a, b\"}, \"1\"]'",
+                "'[\"a\", 1, \"q\\\"x\", {\"x\": \"a, b\"}, null]'::JSON",
+                "[to_json('a\"b'), to_json(['c'])]",
+                "[{x: 'it''s'}]",
+                "[['a', 'b c']]"
+            })
+    void aCastToAListOfJsonQuotesAsInDuckDb(String value) {
+        both("CREATE TABLE t AS SELECT 1 AS n, (%s)::JSON[] AS docs".formatted(value));
+        both("INSERT INTO t VALUES (2, %s)".formatted(value));
+        both("INSERT INTO t SELECT 3, %s".formatted(value));
+        both("INSERT INTO t SELECT n + 3, docs FROM t");
+        both("UPDATE t SET docs = %s WHERE n = 4".formatted(value));
+        both("UPDATE t SET n = 7 WHERE n = 5");
+
+        assertSameAsPlain("SELECT n, unnest(docs)::TEXT, docs::JSON[]::TEXT FROM t");
+        assertSameAsPlain("SELECT unnest((%1$s)::JSON[])::TEXT, (%1$s)::JSON[]::TEXT".formatted(value));
     }
 }

@@ -83,7 +83,9 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         }
         if (type instanceof Types.ListType list && stored.type().equals(StoredColumn.LIST)) {
             String element = convert(item, stored.children().getFirst(), list.elementType(), depth + 1);
-            return element.equals(item) ? value : "list_transform(%s, lambda %s: %s)".formatted(value, item, element);
+            // DuckDB writes a null struct as two nulls, and may then take a field for always null. A copy has no counts.
+            boolean isSame = element.equals(item) && !list.elementType().isStructType();
+            return isSame ? value : "list_transform(%s, lambda %s: %s)".formatted(value, item, element);
         }
         if (type instanceof Types.MapType map && stored.type().equals(StoredColumn.MAP)) {
             String key = convert(member(item, 0), stored.children().getFirst(), map.keyType(), depth + 1);

@@ -85,10 +85,7 @@ final class Merge {
             String edit = "CASE" + clauses + " END";
             parts.add(
                     switch (rows) {
-                        // The source comes first, as in DuckDB, so that a bare USING column is the source's.
-                        case MATCHED ->
-                            "%s FROM %s JOIN %s %s"
-                                    .formatted(target.selectEdit(edit), sourceRows, target.relation(), condition);
+                        case MATCHED -> "%s FROM %s".formatted(target.selectEdit(edit), matches(sourceRows, condition));
                         case ONLY_IN_SOURCE ->
                             "%s FROM %s ANTI JOIN %s %s"
                                     .formatted(Target.selectInsertion(edit), sourceRows, target.relation(), condition);
@@ -98,6 +95,19 @@ final class Merge {
                     });
         });
         return "WITH %s AS MATERIALIZED (%s) %s".formatted(SOURCE, source, String.join(" UNION ALL ", parts));
+    }
+
+    /**
+     * As in DuckDB, the source's columns come first. A bare USING column is the source's too, unless only the target's
+     * unmatched rows have clauses: DuckDB then makes a right join, in which it is the target's.
+     */
+    private String matches(String sourceRows, String condition) {
+        boolean isTargets = condition.startsWith("USING")
+                && cases.containsKey(Rows.ONLY_IN_TARGET)
+                && !cases.containsKey(Rows.ONLY_IN_SOURCE);
+        String join =
+                "%s %s JOIN %s %s".formatted(sourceRows, isTargets ? "RIGHT" : "INNER", target.relation(), condition);
+        return isTargets ? "%s SEMI JOIN %s AS %s %s".formatted(join, SOURCE, Sql.hidden("keys"), condition) : join;
     }
 
     private void addClause(Tokens clause) {
