@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Type;
@@ -17,7 +18,8 @@ import picocli.CommandLine.Option;
 
 /** Conditions on rows, all of which must hold. */
 final class FilterOptions {
-    private static final Pattern COMPARISON = Pattern.compile("(.+?) *(<=|>=|!=|<>|==|=|<|>) *(.*)", Pattern.DOTALL);
+    /** The operator takes every sign that follows, so that a misspelt one is not read as the start of the value. */
+    private static final Pattern COMPARISON = Pattern.compile("(.+?) *((?:!=|[=<>])[=<>!]*) *(.*)", Pattern.DOTALL);
 
     @Option(
             names = "--where",
@@ -44,14 +46,21 @@ final class FilterOptions {
         if (type == null) {
             throw Failure.INVALID.because("the table has no column " + column);
         }
-        Object value = value(parts.group(3), type, column);
-        return switch (parts.group(2)) {
-            case "=", "==" -> Expressions.equal(column, value);
-            case "!=", "<>" -> Expressions.notEqual(column, value);
-            case "<" -> Expressions.lessThan(column, value);
-            case "<=" -> Expressions.lessThanOrEqual(column, value);
-            case ">" -> Expressions.greaterThan(column, value);
-            default -> Expressions.greaterThanOrEqual(column, value);
+        return Expressions.predicate(operation(parts.group(2)), column, List.of(value(parts.group(3), type, column)));
+    }
+
+    private static Operation operation(String signs) {
+        return switch (signs) {
+            case "=", "==" -> Operation.EQ;
+            case "!=", "<>" -> Operation.NOT_EQ;
+            case "<" -> Operation.LT;
+            case "<=" -> Operation.LT_EQ;
+            case ">" -> Operation.GT;
+            case ">=" -> Operation.GT_EQ;
+            default ->
+                throw Failure.INVALID.because(
+                        signs
+                                + " is no comparison; use one of = != < <= > >=, and a space before a value that starts with such a sign");
         };
     }
 

@@ -234,6 +234,10 @@ class CommandLineIT {
                     .contains("/docs");
         }
         assertThat(run("read web.views --where", "page< >").lines()).hasSize(2);
+        for (String condition :
+                List.of("page=>/", "page=</", "page!==/", "page===/", "page<=>/", "page><", "page=!/")) {
+            run("read web.views --where", condition).failsWith(1, "is no comparison");
+        }
     }
 
     @Test
