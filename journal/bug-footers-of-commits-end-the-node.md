@@ -19,4 +19,7 @@ Three simpler designs were dropped on paper:
 
 **Cost.** A schema that is large takes one more read. A tenant's large schemas, and its Avro and ORC files in a replaced table, are checked two at a time on each node. Neither was measured.
 
-**Test.** `FooterReadsTest`.
+**Two tenants could still hold all four,** as a review (by a model) pointed out. `LargeWork` now uses the `Places` of ingest, whose last quarter is only for tenants that hold none, and which serve
+the tenant that holds fewest. Large renderings gain the same. Two busy tenants now share three places. The two places for large plans are too few to keep one back.
+
+**Tests.** `FooterReadsTest`, and the model's `LargeWorkTest#twoTenantsLeaveAPlaceForAThird`.

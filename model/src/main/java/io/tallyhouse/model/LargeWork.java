@@ -1,30 +1,24 @@
 package io.tallyhouse.model;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.util.concurrent.Semaphore;
-
-/** A node's places for work that takes much memory. A tenant gets at most half of them, and waits for those first. */
+/** A node's {@link Places} for work that takes much memory. A tenant gets at most half of them. */
 public final class LargeWork {
-    private final Semaphore ofNode;
-    private final LoadingCache<Integer, Semaphore> ofTenants;
+    private final Places places;
 
-    public LargeWork(int places) {
-        this.ofNode = new Semaphore(places, true);
-        this.ofTenants = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(places / 2, true));
+    public LargeWork(int count) {
+        this.places = new Places(count, count / 2);
     }
 
     /** For work that does not know yet whether it is large. */
     public Place placeFor(int tenant) {
-        return new Place(ofTenants.get(tenant));
+        return new Place(tenant);
     }
 
     public final class Place implements AutoCloseable {
-        private final Semaphore ofTenant;
+        private final int tenant;
         private boolean isTaken;
 
-        private Place(Semaphore ofTenant) {
-            this.ofTenant = ofTenant;
+        private Place(int tenant) {
+            this.tenant = tenant;
         }
 
         public boolean isTaken() {
@@ -34,8 +28,7 @@ public final class LargeWork {
         /** Waits for it, unless it is already taken. */
         public void take() {
             if (!isTaken) {
-                ofTenant.acquireUninterruptibly();
-                ofNode.acquireUninterruptibly();
+                places.take(tenant).join();
                 isTaken = true;
             }
         }
@@ -48,8 +41,7 @@ public final class LargeWork {
         public void release() {
             if (isTaken) {
                 isTaken = false;
-                ofNode.release();
-                ofTenant.release();
+                places.giveBack(tenant);
             }
         }
     }

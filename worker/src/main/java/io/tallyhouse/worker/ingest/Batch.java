@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -61,7 +60,7 @@ record Batch(Commit commit, Map<Waiting, Long> rows, Map<Waiting, RequestExcepti
             }
             try {
                 memory.beginPost();
-                Rows rows = Rows.read(post.post, columns, layout.defaultSpec(), Optional.empty(), memory::use);
+                Rows rows = Rows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
                 columns = rows.columns();
                 counts.put(post, rows.count());
                 if (rows.isOneLot()) {

@@ -3,12 +3,14 @@ package io.tallyhouse.worker.ingest;
 import com.google.common.base.Ticker;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.Places;
 import io.tallyhouse.model.Scheduling;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -24,6 +26,12 @@ final class Encoders implements AutoCloseable {
     /** A task that has had the large allowance for this long ends, if another tenant is waiting for it. */
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(30);
 
+    /** After this long, a task that is between two lots of rows lets another tenant have the large allowance. */
+    private static final Duration TURN = Duration.ofMillis(500);
+
+    /** Each keeps its thread, and at most a small allowance. */
+    private static final int MAX_PAUSED = 4;
+
     private static final int BYTES_BETWEEN_LOOKS = 1 << 20;
 
     private final ExecutorService threads;
@@ -31,6 +39,7 @@ final class Encoders implements AutoCloseable {
     private final Ticker clock;
     private final Places small;
     private final Places large = new Places(1);
+    private final Semaphore pauses = new Semaphore(MAX_PAUSED);
 
     /** Counts the memory of one task's rows. */
     final class Allowance {
@@ -64,9 +73,7 @@ final class Encoders implements AutoCloseable {
         }
 
         void giveWayIfOverdue() {
-            if (places == large
-                    && clock.read() - heldSinceNanos > LONGEST_HOLD.toNanos()
-                    && large.isAwaitedByOther(tenant)) {
+            if (hasKeptOthersWaiting(LONGEST_HOLD)) {
                 throw Failure.UNAVAILABLE.because(
                         "the post took over %d s while others waited for its memory; send fewer rows at once"
                                 .formatted(LONGEST_HOLD.toSeconds()));
@@ -75,6 +82,17 @@ final class Encoders implements AutoCloseable {
 
         void beginPost() {
             postBytes = 0;
+        }
+
+        /** Like {@link #use}, for a task that may be paused whenever it has let its rows go. */
+        void useInTurns(long bytes) {
+            use(bytes);
+            if (bytes < 0 && usedBytes <= SMALL_BYTES && hasKeptOthersWaiting(TURN) && pauses.tryAcquire()) {
+                large.giveBack(tenant);
+                large.take(tenant).join();
+                pauses.release();
+                heldSinceNanos = clock.read();
+            }
         }
 
         void use(long bytes) {
@@ -100,6 +118,10 @@ final class Encoders implements AutoCloseable {
                 heldSinceNanos = clock.read();
             }
         }
+
+        private boolean hasKeptOthersWaiting(Duration hold) {
+            return places == large && clock.read() - heldSinceNanos > hold.toNanos() && large.isAwaitedByOther(tenant);
+        }
     }
 
     /** For tasks that are not made of steps. */
@@ -116,7 +138,7 @@ final class Encoders implements AutoCloseable {
         this.clock = clock;
         this.inTurn = inTurn;
         threads = Executors.newFixedThreadPool(
-                count + 1,
+                count + 1 + MAX_PAUSED,
                 Scheduling.PATIENT.threads(
                         Thread.ofPlatform().name("ingest-", 0).daemon().factory()));
         small = new Places(count);

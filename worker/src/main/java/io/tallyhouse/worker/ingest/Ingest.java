@@ -23,7 +23,6 @@ import io.tallyhouse.worker.ingest.rows.Columns;
 import io.tallyhouse.worker.ingest.rows.Rows;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.PartitionSpec;
@@ -96,12 +95,7 @@ public final class Ingest implements EventSink, AutoCloseable {
     }
 
     private Schema guess(int tenant, EventPost post, Optional<String> eventTime) {
-        Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
-        return encoders.run(
-                tenant,
-                memory -> Rows.read(post, none, PartitionSpec.unpartitioned(), eventTime, memory::use)
-                        .columns()
-                        .schema());
+        return encoders.run(tenant, memory -> Rows.guess(post, eventTime, memory::use));
     }
 
     /** Answers at least one post. A refusal that its key would keep is given only to a post that has met it alone. */

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
+import io.tallyhouse.model.Places;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,36 @@ class EncodersTest {
                     .failsWithin(Duration.ofSeconds(30))
                     .withThrowableThat()
                     .withMessageContaining("while others waited");
+        }
+    }
+
+    @Test
+    void anotherTenantsLargeTaskRunsBetweenTwoLotsAndNeverBesideOne() {
+        AtomicInteger lotsHeld = new AtomicInteger();
+        AtomicInteger lots = new AtomicInteger();
+        CompletableFuture<Void> otherIsDone = new CompletableFuture<>();
+        try (Encoders encoders = new Encoders(1)) {
+            CompletableFuture<Integer> backfill = start(encoders, 1, memory -> {
+                while (!otherIsDone.isDone()) {
+                    memory.useInTurns(200 << 20);
+                    lotsHeld.incrementAndGet();
+                    lots.incrementAndGet();
+                    LockSupport.parkNanos(1_000_000);
+                    lotsHeld.decrementAndGet();
+                    memory.useInTurns(-200 << 20);
+                }
+                return 1;
+            });
+            await().until(() -> lots.get() > 0);
+
+            assertThat(start(encoders, 2, memory -> {
+                        memory.use(50 << 20);
+                        return lotsHeld.get();
+                    }))
+                    .succeedsWithin(Duration.ofSeconds(60))
+                    .isEqualTo(0);
+            otherIsDone.complete(null);
+            assertThat(backfill).succeedsWithin(Duration.ofSeconds(30));
         }
     }
 

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.worker.TestTable;
 import io.tallyhouse.worker.Warehouse;
+import io.tallyhouse.worker.ingest.rows.Rows;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
@@ -190,6 +195,18 @@ class NewColumnsTest {
         assertThat(firstSpec("{'n':1}", Optional.of("none"))).contains("\"fields\":[]");
         assertThatThrownBy(() -> firstSpec("{'a':'2027-01-05','b':'2027-01-06'}", Optional.empty()))
                 .hasMessageContainingAll("partition-by", "[a, b]");
+    }
+
+    @Test
+    void guessingAndRehearsingKeepNoRows() {
+        EventPost post = Sender.post(Sender.bytes("a,b\n" + "1,-2.5\n".repeat(200_000)), "", "");
+        AtomicLong held = new AtomicLong();
+        LongConsumer memory = bytes -> assertThat(held.addAndGet(bytes)).isLessThan(4 << 20);
+
+        Schema schema = Rows.guess(post, Optional.empty(), memory);
+
+        assertThat(Rows.rehearse(post, PartitionSpec.builderFor(schema).build(), memory))
+                .isEqualTo(200_000);
     }
 
     private String firstSpec(String events, Optional<String> partitionBy) {

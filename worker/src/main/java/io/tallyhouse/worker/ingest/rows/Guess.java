@@ -66,7 +66,7 @@ final class Guess {
         }
         Shape shape = shapeOf(value);
         shapes.add(shape);
-        if (NUMBERS.contains(shape)) {
+        if (NUMBERS.contains(shape) && !Numbers.isPlainAndWhole(value.text())) {
             numberTypes.removeIf(type -> !fits(value, type));
             // A double may hold this one by luck, but not its neighbours.
             if (Numbers.isLongBeyondDoubles(value.text().strip())) {
@@ -122,6 +122,9 @@ final class Guess {
             case STRING -> Scalars.notFinite(value).isPresent() ? Shape.NUMBER_OR_TEXT : timeOrText(value.text());
             case CELL -> {
                 String cell = value.text().strip();
+                if (Numbers.isPlain(cell) && !scalars.isAmbiguous(cell)) {
+                    yield Shape.NUMBER;
+                }
                 if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
                     yield Shape.BOOLEAN;
                 }

@@ -23,6 +23,27 @@ final class Numbers {
 
     private Numbers() {}
 
+    /** Whether it is short, and like {@code -12} or {@code 0.5}. Most are, and patterns would take most of a post's time. */
+    static boolean isPlain(String text) {
+        int start = text.startsWith("-") ? 1 : 0;
+        int point = text.indexOf('.');
+        int wholeDigits = (point < 0 ? text.length() : point) - start;
+        if (text.length() > DOUBLE_DIGITS || wholeDigits == 0 || (wholeDigits > 1 && text.charAt(start) == '0')) {
+            return false;
+        }
+        for (int index = start; index < text.length(); index++) {
+            if (index != point && (text.charAt(index) < '0' || text.charAt(index) > '9')) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A long, a double and a wide decimal each hold such a number exactly. */
+    static boolean isPlainAndWhole(String text) {
+        return text.indexOf('.') < 0 && isPlain(text);
+    }
+
     /** Whether it is a long in the range where doubles skip whole numbers. */
     static boolean isLongBeyondDoubles(String text) {
         Long whole = Longs.tryParse(text);
@@ -45,6 +66,9 @@ final class Numbers {
     }
 
     static double toDouble(String text) {
+        if (isPlainAndWhole(text)) {
+            return Math.copySign((double) Long.parseLong(text), text.charAt(0) == '-' ? -1 : 1);
+        }
         requireNumber(text);
         double value = Double.parseDouble(text);
         if (text.length() > DOUBLE_DIGITS || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
@@ -74,7 +98,7 @@ final class Numbers {
     }
 
     private static void requireNumber(String text) {
-        checkArgument(NUMBER.matcher(text).matches(), "it is not a number");
+        checkArgument(isPlain(text) || NUMBER.matcher(text).matches(), "it is not a number");
     }
 
     /** A whole number must be held exactly, and any other must print as it was written, to as many digits. */

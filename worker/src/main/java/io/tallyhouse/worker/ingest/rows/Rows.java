@@ -5,6 +5,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.worker.ingest.text.Event;
 import io.tallyhouse.worker.ingest.text.EventReader;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 
 /** All of one post's events, checked, as rows that the Parquet writer takes. Only one lot of them is in memory at a time. */
@@ -19,13 +21,16 @@ public final class Rows {
     private static final long MAX_TEXT_BYTES = 64 << 20;
     private static final long LOT_BYTES = 192 << 20;
     private static final int MAX_LOTS = 8;
+    private static final long UNWANTED_BYTES = 1 << 20;
 
     private final EventPost post;
     private final Columns columns;
     private final PartitionSpec spec;
     private final LongConsumer memory;
     private final PartitionedRows lot;
+    private boolean wantsRows = true;
     private long lotBytes;
+    private long heldBytes;
     private int earlierLots;
     private long files;
     private long count;
@@ -41,19 +46,29 @@ public final class Rows {
     /**
      * Refuses the post unless every value fits.
      *
-     * @param eventTime a new field that must be read as a time
      * @param memory is told roughly how many bytes the rows take, as they are made and let go
      */
-    public static Rows read(
-            EventPost post, Columns columns, PartitionSpec spec, Optional<String> eventTime, LongConsumer memory) {
+    public static Rows read(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
         Rows rows = new Rows(post, columns, spec, memory);
-        Collection<Guess> guesses = rows.convert(_ -> {});
+        // A post of several lots will be read again.
+        Collection<Guess> guesses = rows.convert(_ -> rows.wantsRows = false);
         if (guesses.isEmpty()) {
             return rows;
         }
         // A new column's type depends on all of its values, so the post is read again.
         rows.release();
-        return read(post, columns.with(guesses, eventTime), spec, eventTime, memory);
+        return read(post, columns.with(guesses, Optional.empty()), spec, memory);
+    }
+
+    /**
+     * The columns that the post would give a new table. Its values may still not fit them.
+     *
+     * @param eventTime a field that must be read as a time
+     */
+    public static Schema guess(EventPost post, Optional<String> eventTime, LongConsumer memory) {
+        Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
+        Collection<Guess> guesses = new Rows(post, none, PartitionSpec.unpartitioned(), memory).check();
+        return none.with(guesses, eventTime).schema();
     }
 
     /** The table's, and those that the post adds. */
@@ -79,7 +94,11 @@ public final class Rows {
     /** Refuses the post as a new table with this spec and its schema would, and otherwise counts its rows. */
     public static long rehearse(EventPost post, PartitionSpec spec, LongConsumer memory) {
         Columns columns = new Columns(spec.schema(), spec.schema().highestFieldId(), List.of(spec), Map::of);
-        return read(post, columns, spec, Optional.empty(), memory).count();
+        Rows rows = new Rows(post, columns, spec, memory);
+        for (var guesses = rows.check(); !guesses.isEmpty(); guesses = rows.check()) {
+            rows = new Rows(post, rows.columns.with(guesses, Optional.empty()), spec, memory);
+        }
+        return rows.count;
     }
 
     /** How many events a post has, whether or not they would fit its table now. */
@@ -97,6 +116,12 @@ public final class Rows {
         return count;
     }
 
+    /** Keeps no rows, and so needs little memory however large the post is. */
+    private Collection<Guess> check() {
+        wantsRows = false;
+        return convert(_ -> {});
+    }
+
     /** Hands on every lot but the last, and returns the fields that have no column. */
     private Collection<Guess> convert(Consumer<Map<Partition, List<StructLike>>> full) {
         try (EventReader events = open(post)) {
@@ -108,6 +133,9 @@ public final class Rows {
                 }
                 if (lotBytes > LOT_BYTES) {
                     endLot(full);
+                }
+                if (!wantsRows && heldBytes > UNWANTED_BYTES) {
+                    letRowsGo();
                 }
                 lot.add(reading.row(event), event.line());
             }
@@ -136,12 +164,21 @@ public final class Rows {
 
     private void hold(long bytes) {
         lotBytes += bytes;
+        heldBytes += bytes;
         memory.accept(bytes);
     }
 
     private void release() {
+        letRowsGo();
         lot.rows().clear();
-        hold(-lotBytes);
+        lotBytes = 0;
+    }
+
+    /** The lot keeps its size and its partitions, which the limits count. */
+    private void letRowsGo() {
+        lot.rows().replaceAll((_, _) -> new ArrayList<>());
+        memory.accept(-heldBytes);
+        heldBytes = 0;
     }
 
     private static EventReader open(EventPost post) {

@@ -90,7 +90,7 @@ record Scalars(EventOptions options, boolean semicolons) {
 
     /** A leading zero, or a plus sign before many digits, marks a code or phone number. */
     static boolean isCode(String text) {
-        return CODE.matcher(text).matches();
+        return !Numbers.isPlain(text) && CODE.matcher(text).matches();
     }
 
     static boolean hasComma(String cell) {

@@ -1,4 +1,4 @@
-package io.tallyhouse.worker.ingest;
+package io.tallyhouse.model;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,17 +16,23 @@ import java.util.concurrent.CompletableFuture;
  * Places for tasks that can run for seconds and cannot be interrupted. A free one goes to the tenant that holds fewest,
  * and equals take turns. The last quarter is only for tenants that hold none, who would otherwise wait those seconds.
  */
-final class Places {
+public final class Places {
     private final int count;
+    private final int mostPerTenant;
     private final Multiset<Integer> held = HashMultiset.create();
     private final SequencedMap<Integer, Queue<CompletableFuture<Void>>> waiting = new LinkedHashMap<>();
 
-    Places(int count) {
+    public Places(int count) {
+        this(count, count);
+    }
+
+    Places(int count, int mostPerTenant) {
         this.count = count;
+        this.mostPerTenant = mostPerTenant;
     }
 
     /** Completes when the tenant has the place. */
-    synchronized CompletableFuture<Void> take(int tenant) {
+    public synchronized CompletableFuture<Void> take(int tenant) {
         CompletableFuture<Void> place = new CompletableFuture<>();
         if (tryTake(tenant)) {
             place.complete(null);
@@ -37,15 +43,15 @@ final class Places {
     }
 
     /** It passes nobody, since whoever waits may not have a place now. */
-    synchronized boolean tryTake(int tenant) {
+    public synchronized boolean tryTake(int tenant) {
         return mayTake(tenant) && held.add(tenant);
     }
 
-    synchronized boolean isAwaitedByOther(int tenant) {
+    public synchronized boolean isAwaitedByOther(int tenant) {
         return waiting.size() > (waiting.containsKey(tenant) ? 1 : 0);
     }
 
-    synchronized void giveBack(int tenant) {
+    public synchronized void giveBack(int tenant) {
         held.remove(tenant);
         for (Optional<Integer> next = fairest(); next.isPresent(); next = fairest()) {
             held.add(next.get());
@@ -64,6 +70,6 @@ final class Places {
     }
 
     private boolean mayTake(int tenant) {
-        return held.size() < (held.contains(tenant) ? count - count / 4 : count);
+        return held.count(tenant) < mostPerTenant && held.size() < (held.contains(tenant) ? count - count / 4 : count);
     }
 }
