@@ -83,7 +83,8 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         }
         if (type instanceof Types.ListType list && stored.type().equals(StoredColumn.LIST)) {
             String element = convert(item, stored.children().getFirst(), list.elementType(), depth + 1);
-            // DuckDB writes a null struct as two nulls, and may then take a field for always null. A copy has no counts.
+            // DuckDB writes a null struct as two nulls, and may then take a field for always null. A copy has no
+            // counts.
             boolean isSame = element.equals(item) && !list.elementType().isStructType();
             return isSame ? value : "list_transform(%s, lambda %s: %s)".formatted(value, item, element);
         }
