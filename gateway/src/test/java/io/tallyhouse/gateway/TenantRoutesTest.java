@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TenantRoutesTest extends GatewayTestBase {
     private static final String TOKENS = "/v1/oauth/tokens";
@@ -119,6 +124,44 @@ class TenantRoutesTest extends GatewayTestBase {
         acme.caller.get(pin + "/files").refused(429, "cannot check the credential");
     }
 
+    @ParameterizedTest
+    @CsvSource({"default,3600", "etl,3600", "etl,0"})
+    void aFailedRotationSparesThePinsOfSecretsThatItCannotHaveEnded(String credential, int overlap) {
+        operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}").ok();
+        String pin = pinAFile();
+        loseTheHomeShardButNotTheRegistry();
+
+        operator.post(ACME + "/credentials/" + credential + "/rotate", "{'overlap-seconds':" + overlap + "}")
+                .refused(429, "no leader");
+
+        acme.caller.post(pin + "/renew", "{}").ok();
+    }
+
+    @Test
+    void aFailedRevocationStopsOnlyThePinsOfItsOwnCredential() {
+        operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}").ok();
+        String pin = pinAFile();
+        loseTheHomeShardButNotTheRegistry();
+
+        operator.delete(ACME + "/credentials/etl").refused(429, "no leader");
+        acme.caller.post(pin + "/renew", "{}").ok();
+
+        operator.delete(ACME + "/credentials/default").refused(429, "no leader");
+        operator.delete(ACME + "/credentials/etl").refused(429, "no leader");
+        acme.caller.post(pin + "/renew", "{}").refused(429, "cannot check the credential");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/credentials/default/rotate,{\"overlap-seconds\":0}", "/secret,''", "/suspend,''"})
+    void aFailedChangeThatMayHaveEndedASecretStopsItsPins(String path, String body) {
+        String pin = pinAFile();
+        loseTheHomeShardButNotTheRegistry();
+
+        assertThat(operator.post(ACME + path, body).status()).isIn(429, 500);
+
+        acme.caller.post(pin + "/renew", "{}").refused(429, "cannot check the credential");
+    }
+
     /** A pin that outlives its token's hour needs another for its renewals. */
     @Test
     void aTokenIsReplacedWhileTheHomeShardIsOutOfReach() {
@@ -140,8 +183,17 @@ class TenantRoutesTest extends GatewayTestBase {
     }
 
     private void loseTheHomeShard() {
+        loseHomeRequests(_ -> true);
+    }
+
+    /** Requests to the registry name no tenant by its id, which is the first field of the others. */
+    private void loseTheHomeShardButNotTheRegistry() {
+        loseHomeRequests(request -> WireFormat.getTagFieldNumber(request.byteAt(0)) == HomeQuery.TENANT_FIELD_NUMBER);
+    }
+
+    private void loseHomeRequests(Predicate<ByteString> isLost) {
         ByteString toHome = ShardSection.HOME.address(ByteString.EMPTY);
-        gateway.use((request, delivery) -> request.startsWith(toHome)
+        gateway.use((request, delivery) -> request.startsWith(toHome) && isLost.test(request.substring(toHome.size()))
                 ? CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("no leader"))
                 : delivery.get());
         gateway.advance(Duration.ofMinutes(1));

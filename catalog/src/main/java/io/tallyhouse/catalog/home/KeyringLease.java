@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.home;
 
+import com.google.common.collect.Sets;
 import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -34,14 +36,17 @@ final class KeyringLease {
 
     /** @param number counts the reads that were begun */
     @SuppressWarnings("ArrayRecordComponent") // Searched on every request, and never compared.
-    private record Reading(
-            long number, long askedAtMs, long askedAtNanos, long lastSerial, long[] serials, boolean suspended) {
+    private record Reading(long number, long askedAtMs, long askedAtNanos, Keyring keyring, long[] serials) {
+        boolean suspended() {
+            return keyring.getSuspension().getSuspended();
+        }
+
         boolean has(long serial) {
             return Arrays.binarySearch(serials, serial) >= 0;
         }
 
         boolean revokes(long serial) {
-            return serial <= lastSerial && !has(serial);
+            return serial <= keyring.getLastSerial() && !has(serial);
         }
     }
 
@@ -49,11 +54,13 @@ final class KeyringLease {
     private final long trustMs;
     private final InstantSource clock;
     private final LongSupplier nanoTime;
-    private volatile Reading last = new Reading(0, 0, 0, 0, new long[0], false);
+    private volatile Reading last = new Reading(0, 0, 0, Keyring.getDefaultInstance(), new long[0]);
     private volatile long readsBegun;
     private volatile long distrustedThrough;
-    private volatile boolean wasChanged;
     private volatile long begunAtNanos;
+
+    /** The changes made here, which any reading up to {@link #distrustedThrough} may lack. */
+    private volatile Set<Reach> changes = Set.of();
 
     /** Empty unless the latest read failed. */
     private volatile OptionalLong failedAtNanos = OptionalLong.empty();
@@ -104,7 +111,8 @@ final class KeyringLease {
 
     void confirmForPin(long serial) {
         Reading known = last;
-        boolean isOutdated = wasChanged && known.number() <= distrustedThrough;
+        boolean isOutdated = known.number() <= distrustedThrough
+                && changes.stream().anyMatch(change -> change.covers(serial, known.keyring()));
         if (isOutdated || known.suspended() || known.revokes(serial)) {
             confirm(serial);
         } else if (failedAtNanos.stream().anyMatch(at -> nanoTime.getAsLong() - at < OUTAGE_TRUST.toNanos())) {
@@ -121,9 +129,10 @@ final class KeyringLease {
     }
 
     /** A read that is under way may be from before the change, too. The next is begun now, to spare other secrets' pins. */
-    synchronized void distrust() {
+    synchronized void distrust(Reach change) {
+        Set<Reach> unread = last.number() <= distrustedThrough ? changes : Set.of();
+        changes = Sets.union(unread, Set.of(change)).immutableCopy();
         distrustedThrough = readsBegun;
-        wasChanged = true;
         var _ = read();
     }
 
@@ -176,9 +185,8 @@ final class KeyringLease {
                     number,
                     askedAtMs,
                     askedAtNanos,
-                    keyring.getLastSerial(),
-                    KeyringRows.serials(keyring).sorted().toArray(),
-                    keyring.getSuspension().getSuspended());
+                    keyring,
+                    KeyringRows.serials(keyring).sorted().toArray());
             last = fresh;
             failedAtNanos = OptionalLong.empty();
             return fresh;

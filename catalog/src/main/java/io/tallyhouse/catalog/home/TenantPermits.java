@@ -69,14 +69,20 @@ public final class TenantPermits implements Permits {
                 tenant, _ -> new KeyringLease(() -> tenants.keyring(homeShard, tenant), trust, clock, nanoTime));
     }
 
-    /** Makes a change to a tenant's access, which this node then follows at once, even if its outcome is unknown. */
-    public <T> T changing(Tenant tenant, Supplier<T> change) {
+    /**
+     * Makes a change to a tenant's access, which this node then follows at once, even if its outcome is unknown. One
+     * that fails may have met an outage, so it spares the pinned reads of the secrets beyond its reach.
+     */
+    public <T> T changing(Tenant tenant, Reach reach, Supplier<T> change) {
+        Reach doubted = reach;
         try {
-            return change.get();
+            T result = change.get();
+            doubted = Reach.TENANT;
+            return result;
         } finally {
             KeyringLease lease = lease(tenant.id(), tenant.homeShard());
             changed.put(tenant.id(), lease);
-            lease.distrust();
+            lease.distrust(doubted);
         }
     }
 

@@ -99,7 +99,7 @@ class KeyringLeaseTest {
             throw Failure.UNAVAILABLE.because("no leader");
         };
 
-        lease.distrust();
+        lease.distrust(Reach.TENANT);
         pass(60_000);
 
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> lease.confirmForPin(OLD));
@@ -147,7 +147,7 @@ class KeyringLeaseTest {
     @Test
     void aReadFromBeforeAChangeOnThisNodeIsNotTrustedAfterIt() {
         home = () -> {
-            lease.distrust();
+            lease.distrust(Reach.TENANT);
             return keyring(OLD);
         };
         lease.confirm(OLD);

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.catalog.home.Credentials;
 import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.home.Reach;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.gateway.auth.ClientSecrets;
@@ -58,22 +59,25 @@ public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits perm
                 .allowing(Set.of(OVERLAP))
                 .optionalCount(OVERLAP)
                 .orElse(DEFAULT_OVERLAP.toSeconds()));
+        String credential = request.path("credential");
         return issued(
                 tenant,
                 permits.changing(
                         tenant,
+                        Reach.ofRotation(credential, overlap),
                         () -> home.credentials()
                                 .rotate(
                                         tenant,
-                                        request.path("credential"),
+credential,
                                         overlap,
                                         this::secret,
                                         request.requestKey())));
     }
 
     private Response revoke(Request request, Tenant tenant) {
-        return permits.changing(tenant, () -> {
-            home.credentials().revoke(tenant, request.path("credential"), request.requestKey());
+        String credential = request.path("credential");
+        return permits.changing(tenant, Reach.ofCredential(credential), () -> {
+            home.credentials().revoke(tenant, credential, request.requestKey());
             return Response.noContent();
         });
     }

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.catalog.home.Reach;
 import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.catalog.home.Tenants;
@@ -59,18 +60,19 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     private Response replaceSecret(Request request) {
         String name = request.path("tenant");
         String secret = secrets.make("replace " + name, request.requestKey().map(RequestKey::getKey));
-        return enrolled(changing(name, () -> tenants.replaceSecret(name, secret)), secret);
+        return enrolled(changing(name, Reach.ofCredential(Client.FIRST), () -> tenants.replaceSecret(name, secret)), secret);
     }
 
     private Response setSuspended(Request request, boolean suspended) {
         String name = request.path("tenant");
+        Reach reach = suspended ? Reach.TENANT : Reach.NOTHING;
         return Response.json(
-                Json.tree(changing(name, () -> tenants.setSuspended(name, suspended, request.requestKey()))));
+                Json.tree(changing(name, reach, () -> tenants.setSuspended(name, suspended, request.requestKey()))));
     }
 
     private Response delete(Request request) {
         String name = request.path("tenant");
-        return changing(name, () -> {
+        return changing(name, Reach.TENANT, () -> {
             tenants.delete(name, request.requestKey());
             return Response.json(Json.tree(new Tenants.Status(name, "deleting")))
                     .status(202);
@@ -78,7 +80,7 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     }
 
     /** The registry answers for a name that nobody has, too: it may know the request's key, and must keep its refusal. */
-    private <T> T changing(String name, Supplier<T> change) {
+    private <T> T changing(String name, Reach reach, Supplier<T> change) {
         Tenant tenant;
         try {
             tenant = tenants.named(name);
@@ -88,7 +90,7 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
             }
             return change.get();
         }
-        return permits.changing(tenant, change);
+        return permits.changing(tenant, reach, change);
     }
 
     private Response setRetention(Request request) {
