@@ -3,12 +3,13 @@ package io.tallyhouse.catalog.table;
 import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.WriterPause;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,14 +79,51 @@ class BusyRestoreTest {
 
     @Test
     void commitsResumeWithinTwoSecondsOfTheDeathOfASlowRestore() throws InterruptedException {
-        WriterPause neverClosed =
-                new WriterPause(duration -> table.catalog.commits().pauseWriters(table.id, duration));
-        assertThat(neverClosed.beforeAttempt()).isEmpty();
-        assertThat(neverClosed.beforeAttempt()).isEmpty();
-        Thread.sleep(700);
-        assertThat(neverClosed.beforeAttempt()).isPresent();
+        AtomicBoolean isDead = new AtomicBoolean();
+        WriterPause neverClosed = new WriterPause(duration -> {
+            if (isDead.get()) {
+                throw Failure.UNAVAILABLE.because("the node is dead");
+            }
+            return pauseWriters(duration);
+        });
+        beginPausedAttempt(neverClosed);
+        isDead.set(true);
 
         table.memory.advance(Duration.ofSeconds(2));
-        KnownBug.stillFails("being restored", () -> table.append(table.data("a")));
+        assertThat(table.append(table.data("a"))).isEqualTo(1);
+    }
+
+    @Test
+    void aLiveRestoreKeepsItsPauseBeyondOneLeaseAndThenEndsIt() throws InterruptedException {
+        FileEntry file = table.data("a");
+        AtomicInteger leases = new AtomicInteger();
+        try (WriterPause pause = new WriterPause(duration -> {
+            if (leases.get() == 1) {
+                table.memory.advance(Duration.ofSeconds(1));
+            }
+            Head head = pauseWriters(duration);
+            leases.incrementAndGet();
+            return head;
+        })) {
+            beginPausedAttempt(pause);
+            await().until(() -> leases.get() > 1);
+
+            table.memory.advance(Duration.ofSeconds(1));
+            assertRefused(Failure.UNAVAILABLE, "being restored", () -> table.append(file));
+        }
+
+        assertThat(table.append(file)).isEqualTo(1);
+    }
+
+    private Head pauseWriters(Duration duration) {
+        return table.catalog.commits().pauseWriters(table.id, duration);
+    }
+
+    /** The attempt before it is slow, so this one is given over two seconds. */
+    private static void beginPausedAttempt(WriterPause pause) throws InterruptedException {
+        assertThat(pause.beforeAttempt()).isEmpty();
+        assertThat(pause.beforeAttempt()).isEmpty();
+        Thread.sleep(700);
+        assertThat(pause.beforeAttempt()).isPresent();
     }
 }
