@@ -68,15 +68,23 @@ final class AcceptedConnection extends Connection {
             writeNow(channel, Frame.failure(0, Failure.UNAUTHENTICATED.because(String.valueOf(refusal.getMessage()))));
             throw refusal;
         }
-        Frame welcome = new Frame(Frame.Kind.HANDSHAKE, 0, handshake().welcome());
         if (handshake().spansTwoClusters()) {
             // With this proof the dialler can believe the cluster that the challenge named.
-            writeNow(channel, welcome);
+            welcome(channel);
             throw new ProtocolException(peer + " is of another cluster");
         }
-        enqueue(welcome);
         onAuthenticated.accept(this);
         return true;
+    }
+
+    @Override
+    Handshake.Signers endHandshake(Channel channel) {
+        welcome(channel);
+        return handshake().signers(channel, /* isDialler= */ false);
+    }
+
+    private void welcome(Channel channel) {
+        writeNow(channel, new Frame(Frame.Kind.HANDSHAKE, 0, handshake().welcome()));
     }
 
     @Override

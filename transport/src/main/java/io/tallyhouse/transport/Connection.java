@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +19,17 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What both ends of a connection do: send, call and answer, and notice a peer that has gone silent. */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int MAX_SIGNED_BYTES = Transport.MAX_MESSAGE_BYTES + FrameSigner.SIGNATURE_BYTES;
     private static final long SECOND_NANOS = SECONDS.toNanos(1);
+
+    /** What there is once the peer is authenticated. */
+    private record Session(Channel channel, Handshake.Signers signers) {}
 
     private final Silence silence = new Silence();
     private final FrameParser parser = new FrameParser();
@@ -35,7 +43,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final long gatheringNanos;
     private volatile EventLoop thread;
     private volatile String toldCluster;
-    private volatile @Nullable Channel authenticatedChannel;
+    private volatile @Nullable Session session;
 
     Connection(EventLoop thread, Side side) {
         this.own = side.credentials();
@@ -48,6 +56,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Takes a frame that arrived before the peer was authenticated; true if it now is. */
     abstract boolean continueHandshake(Channel channel, Frame frame) throws IOException;
+
+    /** Runs on the thread that the connection stays on. Every later frame is signed. */
+    abstract Handshake.Signers endHandshake(Channel channel);
 
     abstract String peer();
 
@@ -79,7 +90,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** A frame waits for company only beside other open calls, so a lone caller never waits. */
     private boolean enqueue(Frame frame, int otherCalls) {
-        if ((frame.kind() != Frame.Kind.HANDSHAKE && !tellCluster()) || !outbox.offer(frame)) {
+        if (!tellCluster() || !outbox.offer(frame)) {
             return false;
         }
         scheduleDrain(otherCalls > 0 && service().gathers() ? gatheringNanos : 0);
@@ -100,14 +111,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final boolean isAuthenticated() {
-        return authenticatedChannel != null;
+        return session != null;
     }
 
     /** Any thread. */
     final void close() {
-        Channel channel = authenticatedChannel;
-        if (channel != null) {
-            var _ = channel.close();
+        Session open = session;
+        if (open != null) {
+            var _ = open.channel().close();
         }
     }
 
@@ -132,12 +143,12 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void drain() {
         drainScheduled.set(false);
-        Channel channel = authenticatedChannel;
-        if (channel == null) {
+        Session open = session;
+        if (open == null) {
             return;
         }
         if (thread.inEventLoop()) {
-            outbox.drainTo(channel, this::willWrite);
+            outbox.drainTo(open.channel(), open.signers().own(), this::willWrite);
         } else {
             // This drain was queued before the move, and two threads must not share the outbox.
             scheduleDrain(0);
@@ -166,20 +177,29 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
         // A part of a large frame must be answered too.
-        silence.read(bytes.readableBytes() <= Frame.HEADER_BYTES);
+        silence.read(bytes.readableBytes() <= Frame.HEADER_BYTES + FrameSigner.SIGNATURE_BYTES);
         while (context.channel().isOpen()) {
-            Frame frame =
-                    parser.next(bytes, isAuthenticated() ? Transport.MAX_MESSAGE_BYTES : Handshake.MAX_MESSAGE_BYTES);
+            Session open = session;
+            Frame frame = parser.next(bytes, open != null ? MAX_SIGNED_BYTES : Handshake.MAX_MESSAGE_BYTES);
             if (frame == null) {
                 return;
             }
-            if (isAuthenticated()) {
+            if (open != null) {
                 silence.read(frame.kind() == Frame.Kind.HEARTBEAT);
-                receive(frame);
+                receive(checked(frame, open.signers().peer()));
             } else if (continueHandshake(context.channel(), frame)) {
                 reservedThread()
                         .ifPresentOrElse(home -> moveTo(home, context.channel()), () -> open(context.channel()));
             }
+        }
+    }
+
+    private Frame checked(Frame signed, FrameSigner signer) throws ProtocolException {
+        try {
+            return signer.check(signed);
+        } catch (ProtocolException changed) {
+            LOG.warn("Closing a connection with node {}: {}", peer(), changed.getMessage());
+            throw changed;
         }
     }
 
@@ -226,7 +246,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** Nothing is in flight: the peer waits for our last frame of the handshake, which is still in the outbox. */
+    /** Nothing is in flight: the peer waits for our last frame of the handshake, which follows the move. */
     private void moveTo(EventLoop home, Channel channel) {
         var _ = channel.deregister().addListener(_ -> {
             thread = home;
@@ -235,7 +255,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void open(Channel channel) {
-        authenticatedChannel = channel;
+        session = new Session(channel, endHandshake(channel));
         scheduleDrain(0);
         checkSilenceNextSecond(channel);
     }

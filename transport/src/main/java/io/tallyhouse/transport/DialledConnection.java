@@ -61,6 +61,11 @@ final class DialledConnection extends Connection {
     }
 
     @Override
+    Handshake.Signers endHandshake(Channel channel) {
+        return handshake().signers(channel, /* isDialler= */ true);
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
         endReason = String.valueOf(problem.getMessage());
         super.exceptionCaught(context, problem);

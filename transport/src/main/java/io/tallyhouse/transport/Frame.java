@@ -45,11 +45,12 @@ record Frame(Kind kind, long callId, ByteString payload) {
         return HEADER_BYTES + payload.size();
     }
 
-    ByteBuf writeTo(ByteBuf out) {
-        out.writeInt(payload.size()).writeByte(kind.wireId).writeLong(callId);
+    /** The signature, which a frame of the handshake lacks, is counted as payload. */
+    ByteBuf writeTo(ByteBuf out, byte... signature) {
+        out.writeInt(payload.size() + signature.length).writeByte(kind.wireId).writeLong(callId);
         for (ByteBuffer piece : payload.asReadOnlyByteBufferList()) {
             out.writeBytes(piece);
         }
-        return out;
+        return out.writeBytes(signature);
     }
 }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.tallyhouse.transport.wire.Challenge;
 import io.tallyhouse.transport.wire.Greeting;
 import io.tallyhouse.transport.wire.SignedGreeting;
@@ -23,6 +25,8 @@ final class Handshake {
 
     private static final int NONCE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    record Signers(FrameSigner own, FrameSigner peer) {}
 
     private final Side.Credentials own;
     private final HashFunction hmac;
@@ -103,6 +107,16 @@ final class Handshake {
 
     void checkWelcome(ByteString received) throws ProtocolException {
         checkProof("acceptor", received);
+    }
+
+    /** The keys depend on both nonces, and unlike the proofs they are never sent. */
+    Signers signers(Channel channel, boolean isDialler) {
+        if (channel.pipeline().get(SslHandler.class) != null) {
+            return new Signers(FrameSigner.UNDER_TLS, FrameSigner.UNDER_TLS);
+        }
+        FrameSigner dialler = new HmacSigner(proof("frames of the dialler"));
+        FrameSigner acceptor = new HmacSigner(proof("frames of the acceptor"));
+        return isDialler ? new Signers(dialler, acceptor) : new Signers(acceptor, dialler);
     }
 
     /** The peer has learnt its cluster since the connection was made. */

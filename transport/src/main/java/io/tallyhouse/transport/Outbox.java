@@ -30,18 +30,18 @@ final class Outbox {
     }
 
     /** I/O thread. Stops when the socket backs up, so a slow peer's backlog is never copied into native memory. */
-    void drainTo(Channel channel, Predicate<Frame> stillWanted) {
+    void drainTo(Channel channel, FrameSigner signer, Predicate<Frame> stillWanted) {
         while (channel.isWritable() && !frames.isEmpty()) {
             int batchBytes = 0;
             for (Frame frame; batchBytes < BATCH_BYTES && (frame = frames.poll()) != null; ) {
                 queuedBytes.addAndGet(-cost(frame));
                 if (stillWanted.test(frame)) {
                     batch.add(frame);
-                    batchBytes += frame.wireBytes();
+                    batchBytes += frame.wireBytes() + FrameSigner.SIGNATURE_BYTES;
                 }
             }
             ByteBuf bytes = channel.alloc().ioBuffer(batchBytes);
-            batch.forEach(frame -> frame.writeTo(bytes));
+            batch.forEach(frame -> signer.writeSigned(frame, bytes));
             batch.clear();
             var _ = channel.writeAndFlush(bytes);
         }

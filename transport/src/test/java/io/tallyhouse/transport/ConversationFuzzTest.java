@@ -117,6 +117,55 @@ class ConversationFuzzTest {
         }
     }
 
+    @Test
+    void noMessageIsHeardThatWasDamagedAfterTheHandshake() throws Exception {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Random random = new Random(seed);
+            try (Conversation talk = new Conversation(SECRET)) {
+                IntStream.range(0, HANDSHAKE_STEPS).forEach(step -> talk.step(step, UnaryOperator.identity()));
+
+                talk.step(HANDSHAKE_STEPS, bytes -> {
+                    bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
+                    return bytes;
+                });
+
+                assertThat(talk.heard).as("seed %d", seed).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aRepeatedMessageEndsTheConnection() throws Exception {
+        try (Conversation talk = new Conversation(SECRET)) {
+            IntStream.range(0, HANDSHAKE_STEPS).forEach(step -> talk.step(step, UnaryOperator.identity()));
+
+            talk.step(HANDSHAKE_STEPS, bytes -> Bytes.concat(bytes, bytes));
+
+            assertThat(talk.heard).hasSize(1);
+            assertThat(talk.acceptor.isOpen()).isFalse();
+        }
+    }
+
+    @Test
+    void aMessageIsNotTakenFromAnotherConnectionOrFromItsOwnSender() throws Exception {
+        try (Conversation talk = new Conversation(SECRET);
+                Conversation other = new Conversation(SECRET)) {
+            for (int step = 0; step < HANDSHAKE_STEPS; step++) {
+                talk.step(step, UnaryOperator.identity());
+                other.step(step, UnaryOperator.identity());
+            }
+
+            talk.step(HANDSHAKE_STEPS, bytes -> {
+                other.acceptor.writeInbound(Unpooled.wrappedBuffer(bytes));
+                talk.dialler.writeInbound(Unpooled.wrappedBuffer(bytes));
+                return bytes;
+            });
+
+            assertThat(other.heard).isEmpty();
+            assertThat(talk.dialler.isOpen()).isFalse();
+        }
+    }
+
     private static AcceptedConnection accepted(Channel channel, Handlers handlers) {
         return new AcceptedConnection(channel.eventLoop(), THREADS, side("b", SECRET, handlers), _ -> {});
     }

@@ -12,7 +12,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -243,9 +242,7 @@ class NettyTransportTest extends TransportContract {
                     .join();
         }
 
-        KnownBug.stillFails(
-                "the calls that arrived",
-                () -> assertThat(heard).as("the calls that arrived").doesNotContain("drop it"));
+        assertThat(heard).as("the calls that arrived").doesNotContain("drop it");
     }
 
     @Test
