@@ -11,3 +11,10 @@ tried. `RowDeletesTest.aDeletedRowLeavesAFileThatCannotBeCopiedExactly` is expec
 
 **The catalog's own files** still keep a value that was a bound, a partition or part of a statement, until the shared log and RocksDB reuse the space. A fix needs both to be rewritten by
 age, and the log's segments are also what a lagging replica catches up from. No fix was tried, for want of time. `ErasureIT.norOnTheCatalogsDisk` is expected to fail.
+
+**A second look** found no small and safe change for either, and built none.
+
+- A file whose rows are all deleted could be dropped without a copy. That would pass the test, whose file has one row, and help no file with a row that stays. It would also trust a record count that
+  only the copy checks, and a false one would lose rows. A real cure copies a file in its own schema, byte for byte in each value, which needs a second writer.
+- Dropping the log's segments by age needs every group to have flushed and cut its log, idle ones too, and sends a replica that was down back to a whole copy. RocksDB would need a full compaction of each
+  shard in each period, which is work that grows with the catalog. A mistake in the first loses commits, so it needs the simulation and the torture runs, and is no patch.

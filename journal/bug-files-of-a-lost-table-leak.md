@@ -10,3 +10,7 @@
 commit them again. Such a sweep needs a fence against creations that are under way, and we did not build it. The leak costs space, and the rows cannot be erased.
 
 **Test.** `CollectionTest#theFilesOfATableWhoseCreationARebuildLostAreSwept` is expected to fail.
+
+**A second look** found that a fence would not be enough. A lost table and one whose shard was rebuilt from the wrong copy look the same: the shard says that it has no such table. The operator
+can still bring back a newer backup of the catalog, which needs those very files. A sweep would thus delete the last copy of acknowledged rows on the word of a shard that is known to have forgotten things.
+Only an operator can say that they are not wanted, and a command for that is a new feature.

@@ -1,13 +1,16 @@
-# A pause of a table's writers outlives the node that asked for it
+# A pause of a table's writers outlived the node that asked for it
 
-**Open.** **Found by** an independent tester (a model), by reading the code. A unit test confirmed it.
+**Found by** an independent tester (a model), by reading the code. A unit test confirmed it.
 
-**How it shows.** A restore or a SQL replacement that writers have overtaken twice pauses them for twice its last attempt and one second more, up to 30 seconds.
-If its node dies then, that table's writers wait or get 429 until the pause ends, although commits should resume within 2 seconds of a node's death. Nothing is lost.
+**How it showed.** A restore or a SQL replacement that writers have overtaken twice pauses them for twice its last attempt and one second more, up to 30 seconds.
+If its node died then, that table's writers waited or got 429 until the pause ended, although commits should resume within 2 seconds of a node's death. Nothing was lost.
 
-**Cause.** `WriterPause` asks for the whole pause at once, and the shard does not know who holds it.
+**Cause.** `WriterPause` asked for the whole pause at once, and the shard does not know who holds it.
 
-**Why it is open.** No fix was tried. A shorter pause would [starve](bug-sql-replacement-starves.md) large restores and replacements again.
-The plan is a pause of about 1.5 seconds that its node renews while the attempt runs. That needs a test under load, where a late renewal would lose the attempt.
+**Fix.** The node asks for 1.5 seconds, and renews that every 0.4 until the pause has had its length. The command is the same as before. A late renewal only loses the attempt, which still compares and
+swaps the head. So that late renewals cannot [starve](bug-sql-replacement-starves.md) the change, the lease doubles with each further attempt.
 
-**Test.** `BusyRestoreTest.commitsResumeWithinTwoSecondsOfTheDeathOfASlowRestore`, which is expected to fail.
+**Cost.** A paused table adds 2.5 entries a second to its shard's log. A node that dies in its second paused attempt holds the writers for 3 seconds, in its third for 6, and so on up to the old 30.
+
+**Tests.** `BusyRestoreTest#commitsResumeWithinTwoSecondsOfTheDeathOfASlowRestore` was expected to fail, and passes. Its node now really falls silent.
+`#aLiveRestoreKeepsItsPauseBeyondOneLeaseAndThenEndsIt` covers the renewals.

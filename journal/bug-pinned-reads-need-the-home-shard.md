@@ -20,3 +20,7 @@ renewals end with its hour; SQL's workers sign their own.
 `#anOutageGivesNoPinBackToATenantThatWasSuspended` cover the lease, and `TenantRoutesTest#onlyAPinsRoutesServeWhileTheHomeShardIsOutOfReach` the routes.
 `TenantRoutesTest#aTokenIsReplacedWhileTheHomeShardIsOutOfReach` is expected to fail: a token that renews itself unchecked would never end, so no fix was tried.
 `AccessIT#aNodeThatIsCutOffStopsHonouringWhatWasRevokedBehindItsBack` is unchanged.
+
+**A second look at the token** found no safe change. A token's hour is the only bound on a revoked secret at a node that cannot hear of the revocation. Exchanging it unchecked, or taking an expired
+one on a pin's routes, would lift that bound for every token that ever leaked. Signing in with the secret needs its hash, which a node that has restarted lacks. A credential that renews one pin alone, until
+that pin's last hour, would be safe, but is a new part of the API that clients must learn. Until then, a lease as long as the query needs no renewal, and its storage credentials last as long.

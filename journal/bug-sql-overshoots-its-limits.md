@@ -21,3 +21,6 @@ for something scarcer. What can be written between two looks is small beside `sq
 
 **Test.** `LockdownTest#theKernelRefusesABurstOfMemoryThatNobodyIsWatching`.
 `#theKernelRefusesABurstOfWritesThatNobodyIsWatching` has one file, and `#theKernelRefusesABurstOfWritesToManyFiles` is expected to fail.
+
+**A second look at the sum of the files** found no fix without privileges. No resource limit counts bytes across files, and a limit on open files does not count closed ones.
+Dividing `RLIMIT_FSIZE` by the number of files would refuse one large file that is within the limit. Stopping the process at each write, to count it, would put the worker on the path of every spill.

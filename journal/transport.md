@@ -22,7 +22,7 @@ followers and back. At 50,000 commits a second that is a few hundred thousand me
   retransmit. Five seconds of silence ends a connection; redialling starts after 20 ms, and at once when that peer dials in.
 - **The dialler proves the secret first**, and both proofs cover both nonces, both node ids and the service. So a
   stranger gets nothing to guess against, a recording is useless, and a node that has taken over another's address never
-  gets its messages. Later frames are neither encrypted nor signed, which is why listening beyond loopback needs consent.
+  gets its messages. Later frames are not encrypted, and were [at first not signed](bug-frames-are-unsigned-without-tls.md), which is why listening beyond loopback needs consent.
 
 Later, two services came to share a connection both ways, and most heartbeats stopped; see [frames.md](frames.md).
 
