@@ -127,7 +127,8 @@ class TenantRoutesTest extends GatewayTestBase {
     @ParameterizedTest
     @CsvSource({"default,3600", "etl,3600", "etl,0"})
     void aFailedRotationSparesThePinsOfSecretsThatItCannotHaveEnded(String credential, int overlap) {
-        operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}").ok();
+        operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}")
+                .ok();
         String pin = pinAFile();
         loseTheHomeShardButNotTheRegistry();
 
@@ -139,7 +140,8 @@ class TenantRoutesTest extends GatewayTestBase {
 
     @Test
     void aFailedRevocationStopsOnlyThePinsOfItsOwnCredential() {
-        operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}").ok();
+        operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}")
+                .ok();
         String pin = pinAFile();
         loseTheHomeShardButNotTheRegistry();
 

@@ -66,12 +66,7 @@ public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits perm
                         tenant,
                         Reach.ofRotation(credential, overlap),
                         () -> home.credentials()
-                                .rotate(
-                                        tenant,
-credential,
-                                        overlap,
-                                        this::secret,
-                                        request.requestKey())));
+                                .rotate(tenant, credential, overlap, this::secret, request.requestKey())));
     }
 
     private Response revoke(Request request, Tenant tenant) {

@@ -60,7 +60,8 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     private Response replaceSecret(Request request) {
         String name = request.path("tenant");
         String secret = secrets.make("replace " + name, request.requestKey().map(RequestKey::getKey));
-        return enrolled(changing(name, Reach.ofCredential(Client.FIRST), () -> tenants.replaceSecret(name, secret)), secret);
+        return enrolled(
+                changing(name, Reach.ofCredential(Client.FIRST), () -> tenants.replaceSecret(name, secret)), secret);
     }
 
     private Response setSuspended(Request request, boolean suspended) {
