@@ -130,10 +130,10 @@ class TenantRoutesTest extends GatewayTestBase {
         operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}")
                 .ok();
         String pin = pinAFile();
-        loseTheHomeShardButNotTheRegistry();
+        loseTheHomeShardButNotTheRegistry(Failure.UNKNOWN);
 
         operator.post(ACME + "/credentials/" + credential + "/rotate", "{'overlap-seconds':" + overlap + "}")
-                .refused(429, "no leader");
+                .refused(500, "no leader");
 
         acme.caller.post(pin + "/renew", "{}").ok();
     }
@@ -143,13 +143,13 @@ class TenantRoutesTest extends GatewayTestBase {
         operator.post(ACME + "/credentials", "{'credential':'etl','role':'write'}")
                 .ok();
         String pin = pinAFile();
-        loseTheHomeShardButNotTheRegistry();
+        loseTheHomeShardButNotTheRegistry(Failure.UNKNOWN);
 
-        operator.delete(ACME + "/credentials/etl").refused(429, "no leader");
+        operator.delete(ACME + "/credentials/etl").refused(500, "no leader");
         acme.caller.post(pin + "/renew", "{}").ok();
 
-        operator.delete(ACME + "/credentials/default").refused(429, "no leader");
-        operator.delete(ACME + "/credentials/etl").refused(429, "no leader");
+        operator.delete(ACME + "/credentials/default").refused(500, "no leader");
+        operator.delete(ACME + "/credentials/etl").refused(500, "no leader");
         acme.caller.post(pin + "/renew", "{}").refused(429, "cannot check the credential");
     }
 
@@ -157,11 +157,21 @@ class TenantRoutesTest extends GatewayTestBase {
     @CsvSource({"/credentials/default/rotate,{\"overlap-seconds\":0}", "/secret,''", "/suspend,''"})
     void aFailedChangeThatMayHaveEndedASecretStopsItsPins(String path, String body) {
         String pin = pinAFile();
-        loseTheHomeShardButNotTheRegistry();
+        loseTheHomeShardButNotTheRegistry(Failure.UNKNOWN);
 
-        assertThat(operator.post(ACME + path, body).status()).isIn(429, 500);
+        assertThat(operator.post(ACME + path, body).status()).isEqualTo(500);
 
         acme.caller.post(pin + "/renew", "{}").refused(429, "cannot check the credential");
+    }
+
+    @Test
+    void aRevocationThatCertainlyChangedNothingStopsNoPin() {
+        String pin = pinAFile();
+        loseTheHomeShardButNotTheRegistry(Failure.UNAVAILABLE);
+
+        operator.delete(ACME + "/credentials/default").refused(429, "no leader");
+
+        acme.caller.post(pin + "/renew", "{}").ok();
     }
 
     /** A pin that outlives its token's hour needs another for its renewals. */
@@ -185,18 +195,19 @@ class TenantRoutesTest extends GatewayTestBase {
     }
 
     private void loseTheHomeShard() {
-        loseHomeRequests(_ -> true);
+        loseHomeRequests(Failure.UNAVAILABLE, _ -> true);
     }
 
     /** Requests to the registry name no tenant by its id, which is the first field of the others. */
-    private void loseTheHomeShardButNotTheRegistry() {
-        loseHomeRequests(request -> WireFormat.getTagFieldNumber(request.byteAt(0)) == HomeQuery.TENANT_FIELD_NUMBER);
+    private void loseTheHomeShardButNotTheRegistry(Failure failure) {
+        loseHomeRequests(
+                failure, request -> WireFormat.getTagFieldNumber(request.byteAt(0)) == HomeQuery.TENANT_FIELD_NUMBER);
     }
 
-    private void loseHomeRequests(Predicate<ByteString> isLost) {
+    private void loseHomeRequests(Failure failure, Predicate<ByteString> isLost) {
         ByteString toHome = ShardSection.HOME.address(ByteString.EMPTY);
         gateway.use((request, delivery) -> request.startsWith(toHome) && isLost.test(request.substring(toHome.size()))
-                ? CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("no leader"))
+                ? CompletableFuture.failedFuture(failure.because("no leader"))
                 : delivery.get());
         gateway.advance(Duration.ofMinutes(1));
     }

@@ -71,7 +71,7 @@ public final class TenantPermits implements Permits {
 
     /**
      * Makes a change to a tenant's access, which this node then follows at once, even if its outcome is unknown. One
-     * that fails may have met an outage, so it spares the pinned reads of the secrets beyond its reach.
+     * that fails may have met an outage, so it spares the pinned reads of the secrets that it cannot have ended.
      */
     public <T> T changing(Tenant tenant, Reach reach, Supplier<T> change) {
         Reach doubted = reach;
@@ -79,6 +79,11 @@ public final class TenantPermits implements Permits {
             T result = change.get();
             doubted = Reach.TENANT;
             return result;
+        } catch (RequestException refusal) {
+            if (refusal.failure() == Failure.UNAVAILABLE) {
+                doubted = Reach.NOTHING;
+            }
+            throw refusal;
         } finally {
             KeyringLease lease = lease(tenant.id(), tenant.homeShard());
             changed.put(tenant.id(), lease);
