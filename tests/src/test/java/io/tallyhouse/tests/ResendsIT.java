@@ -275,6 +275,18 @@ class ResendsIT {
         assertThat(late.body()).contains("use a new key");
     }
 
+    @Test
+    void aKeyThatIsTooOldMakesNoTenantAndSetsNoSecret() throws Exception {
+        String old = "00000000-0001-7000-8000-000000000000";
+        for (Keyed request :
+                List.of(asOperator("", "{\"name\":\"gone\"}"), asOperator("/" + tenant.name() + "/secret", ""))) {
+            assertThat(new Keyed(request.url(), request.token(), request.body(), old)
+                            .send()
+                            .statusCode())
+                    .isEqualTo(410);
+        }
+    }
+
     private Keyed setOwner(Table table, String owner) {
         return post(
                 TABLES + "/t",

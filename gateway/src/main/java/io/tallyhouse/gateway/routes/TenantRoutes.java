@@ -54,14 +54,18 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     private Response create(Request request) {
         String name = new Fields(request.json()).text("name");
         String secret = secrets.make("create " + name, request.requestKey().map(RequestKey::getKey));
-        return enrolled(tenants.create(name, secret), secret);
+        return enrolled(tenants.create(name, secret, request.requestKey()), secret);
     }
 
     private Response replaceSecret(Request request) {
         String name = request.path("tenant");
         String secret = secrets.make("replace " + name, request.requestKey().map(RequestKey::getKey));
         return enrolled(
-                changing(name, Reach.ofCredential(Client.FIRST), () -> tenants.replaceSecret(name, secret)), secret);
+                changing(
+                        name,
+                        Reach.ofCredential(Client.FIRST),
+                        () -> tenants.replaceSecret(name, secret, request.requestKey())),
+                secret);
     }
 
     private Response setSuspended(Request request, boolean suspended) {
