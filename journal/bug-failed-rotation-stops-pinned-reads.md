@@ -17,3 +17,4 @@ A change that succeeds still puts every secret in doubt until the next read, bec
 
 **Tests.** `TenantRoutesTest#aFailedRotationSparesThePinsOfSecretsThatItCannotHaveEnded` and `#aFailedRevocationStopsOnlyThePinsOfItsOwnCredential` failed before the fix.
 `#aFailedChangeThatMayHaveEndedASecretStopsItsPins` guards the other side. They use real sockets and shards in memory. `#aRevocationThatCertainlyChangedNothingStopsNoPin` has a 429.
+In the tester's script, the other secret's reads and renewals now go on after the refused revocation, and a secret that was revoked earlier stays refused.
