@@ -31,7 +31,12 @@ sees none expired and one retained. This is from reading the code; the race was 
 **Fix.** The test now names the four acts in their order, and allows repeats. A second developer (a model) checked these changes by reading. This one no longer
 notices an act that is logged twice; `KeyringRoutesTest#theLogsSayWhoDidWhat` still does, but not for suspending and resuming.
 
-## Still open: a benchmark out of descriptors
+## A benchmark out of descriptors
 
 `BenchIT#theEnvironmentNamesTheClusterAndOverloadLeavesDescriptorsToReportWith` failed once in the same run. Under the test's low limit, the benchmark's final check
-got "Too many open files". The cause has not been looked for.
+got "Too many open files".
+
+**Cause.** The generator shared half of its free descriptors among the nodes whose addresses it was given, which was one. Uploads go to every node that the credentials name, which was three. So it filled four
+ports' shares where it had planned for two: we counted 577 descriptors under the limit of 600, with 306 connections to S3 ports.
+
+**Fix.** It asks the cluster how many nodes it has. The test now also requires that fewer than 540 are ever seen open.

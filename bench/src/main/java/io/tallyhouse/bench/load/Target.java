@@ -64,7 +64,15 @@ public final class Target implements AutoCloseable {
     }
 
     public static Target given(List<URI> urls, SSLContext trust, String adminToken, PrintWriter progress) {
-        return new Target(urls, trust, Driver.apartFromNodes(trust, urls.size()), adminToken, progress, null);
+        try (Tallyhouse house = Tallyhouse.connect(urls, Timeouts.DEFAULT, trust)) {
+            Driver driver = Driver.apartFromNodes(trust, nodesReached(urls, house.admin(adminToken)));
+            return new Target(urls, trust, driver, adminToken, progress, null);
+        }
+    }
+
+    /** Uploads go to every node that credentials name, however few addresses were given. */
+    public static int nodesReached(List<URI> urls, Admin admin) {
+        return Math.max(urls.size(), admin.cluster().nodes().size());
     }
 
     /** The same cluster, for timed requests through another driver, which it closes. */

@@ -117,7 +117,7 @@ public final class MixedRun {
     }
 
     private void runAll(List<Due> errands, RunClock clock) {
-        try (Driver driver = Driver.secondary(target.trust(), target.urls().size());
+        try (Driver driver = Driver.secondary(target.trust(), Target.nodesReached(target.urls(), target.admin()));
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Due due : errands) {
                 clock.awaitUnlessPast(due.nanos());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Plan;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -162,10 +164,25 @@ class BenchIT {
         builder.environment().put("TALLYHOUSE_ADMIN_TOKEN", CLUSTER.adminToken());
 
         Process bench = builder.start();
+        CompletableFuture<Integer> mostOpen =
+                CompletableFuture.supplyAsync(() -> mostDescriptorsOf(bench), Thread::startVirtualThread);
         String output = new String(bench.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(bench.waitFor()).as(output).isZero();
         assertThat(output).contains("the commit alone", "on 1 of 1 nodes").doesNotContain("Starting", "not sent");
+        assertThat(mostOpen.get()).as("descriptors in use").isLessThan(540);
+    }
+
+    private static int mostDescriptorsOf(Process process) {
+        int most = 0;
+        while (process.isAlive()) {
+            String[] open = Path.of("/proc", Long.toString(process.pid()), "fd")
+                    .toFile()
+                    .list();
+            most = Math.max(most, open == null ? 0 : open.length);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
+        return most;
     }
 
     @Test
