@@ -11,3 +11,15 @@
 **Cost.** One more field in a heartbeat. Nodes are still taken to be of equal size, so a full node sheds only what is above an even share.
 
 **Test.** `PlannerTest#anAddedNodeRelievesEachFullOne`.
+
+## Moves that waited for a full node
+
+**Found by** a reader (a model), and confirmed in the planner's test. We did not run it on real nodes.
+
+**Cause.** Of several full members the most loaded one left. The node that filled first has missed what the others took meanwhile, and has no room to catch up. A move in which it stayed could not end, and held one of the newcomer's 64 places.
+
+**Fix.** The member that has been unfit for longest leaves first. The others leave once it is down to an even share, by when it should have room to catch up.
+
+**Limit.** A newly elected planner knows only what its own node has seen, so nodes that were full before that node started count as equal.
+
+**Tests.** `PlannerTest#theNodeThatFilledFirstIsRelievedFirst` failed without the fix. The first fix had made every unfit node in that class a full one too, and two tests now cover a node that is only unfit.

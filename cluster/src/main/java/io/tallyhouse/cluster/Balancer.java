@@ -94,13 +94,15 @@ final class Balancer {
         }
     }
 
-    /** A full member is the one to go, since a move waits until those that stay have everything. */
+    /** A full member is the one to go, since a move waits until those that stay have everything. The one that filled first lacks the most. */
     private void improve(int group) {
         List<String> members = groups.get(group).members();
         List<String> full = members.stream().filter(conditions::isFull).toList();
         List<String> heaviestFirst = (full.isEmpty() ? members : full)
                 .stream()
-                        .sorted(Comparator.comparingDouble(loads::of).reversed())
+                        .sorted(Comparator.comparing(conditions::fullFor)
+                                .thenComparingDouble(loads::of)
+                                .reversed())
                         .toList();
         for (String leaver : heaviestFirst) {
             if (!groups.get(group).isMoving()) {

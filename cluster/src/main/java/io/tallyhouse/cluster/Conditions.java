@@ -36,6 +36,10 @@ record Conditions(Liveness liveness, Duration replaceAfter) {
         return liveness.of(node).getFull();
     }
 
+    Duration fullFor(String node) {
+        return isFull(node) ? liveness.sinceFit(node) : Duration.ZERO;
+    }
+
     /** Evening out is optional, so it waits while a node is in trouble from which it may recover. */
     boolean areCalm(List<ClusterNode> nodes) {
         return nodes.stream().allMatch(node -> !node.isActive() || canTakeMore(node) || isDead(node.id()));

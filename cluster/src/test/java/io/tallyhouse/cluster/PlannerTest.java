@@ -33,6 +33,7 @@ class PlannerTest {
     private final Liveness liveness = new Liveness();
     private final Planner planner = new Planner(new Conditions(liveness, REPLACE_AFTER));
     private final Set<String> down = new HashSet<>();
+    private final Set<String> unfit = new HashSet<>();
     private final Set<String> full = new HashSet<>();
     private final Set<String> awaited = new HashSet<>();
     private final Map<Integer, Double> rates = new HashMap<>();
@@ -121,6 +122,51 @@ class PlannerTest {
         rounds(100);
 
         assertThat(topology.placementGroups()).noneMatch(group -> group.isMoving() || group.has("n1"));
+    }
+
+    @Test
+    void soDoThoseOnTheirWayToOneThatIsUnfitButNotFull() {
+        found(Nodes.numbered(5, 1));
+        setState("n1", ClusterNode.State.DRAINING);
+        rounds(1);
+        unfit.add("n4");
+        rounds(30);
+        assertThat(topology.placementGroups()).anyMatch(group -> group.isArriving("n4"));
+
+        rounds(100);
+
+        assertThat(topology.placementGroups()).noneMatch(group -> group.isMoving() || group.has("n1"));
+    }
+
+    @Test
+    void eveningOutWaitsForANodeThatIsUnfitButNotFull() {
+        found(Nodes.numbered(3, 1));
+        unfit.add("n1");
+        topology = topology.with(Nodes.numbered(4, 1).getLast());
+        rounds(100);
+        assertThat(moves).isZero();
+
+        unfit.clear();
+        settle();
+
+        assertThat(topology.placementGroups()).anyMatch(group -> group.has("n4"));
+    }
+
+    /** It missed what the others took meanwhile, and has no room to catch up, so no move that it stays in can end. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void theNodeThatFilledFirstIsRelievedFirst(String first) {
+        found(Nodes.numbered(3, 1));
+        full.add(first);
+        rounds(10);
+        full.addAll(List.of("n1", "n2", "n3"));
+        topology = topology.with(Nodes.numbered(4, 1).getLast());
+        rounds(1);
+
+        assertThat(topology.placementGroups())
+                .filteredOn(Assignment::isMoving)
+                .isNotEmpty()
+                .noneMatch(group -> group.target().contains(first));
     }
 
     @Test
@@ -291,7 +337,7 @@ class PlannerTest {
                     .forEach(node -> liveness.hear(
                             node,
                             heartbeat
-                                    .setFit(!full.contains(node))
+                                    .setFit(!full.contains(node) && !unfit.contains(node))
                                     .setFull(full.contains(node))
                                     .setWork(queries.getOrDefault(node, 0))
                                     .build()));
@@ -311,7 +357,7 @@ class PlannerTest {
         return IntStream.range(0, groups.size())
                 .filter(group -> groups.get(group).isMoving()
                         && Collections.disjoint(groups.get(group).target(), down)
-                        && full.stream().noneMatch(groups.get(group)::isArriving))
+                        && Streams.concat(full.stream(), unfit.stream()).noneMatch(groups.get(group)::isArriving))
                 .boxed()
                 .collect(Collectors.toSet());
     }
