@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 final class Followers {
     private static final long NEARLY_CAUGHT_UP_ENTRIES = 128;
     private static final Duration LATELY = Duration.ofMillis(500);
+    private static final Duration LONGER_THAN_A_PAUSE = Duration.ofSeconds(3);
     private static final Duration CONFIRMATION = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(2);
 
@@ -61,6 +62,13 @@ final class Followers {
     /** Whether this leader can commit only with the help of a full disk. */
     boolean lackRoom() {
         return context.disks().block(node.get().state().votingMembers(), this::answers);
+    }
+
+    /** A full disk then takes all that it has missed, for which a peer's short pause is too little reason. */
+    boolean needReserves() {
+        long sinceNanos = context.platform().nanoTime() - LONGER_THAN_A_PAUSE.toNanos();
+        return context.disks()
+                .block(node.get().state().votingMembers(), follower -> answeredSince(follower, sinceNanos));
     }
 
     /** The leader, and the members that answered it lately, lack little and know the membership; empty on a follower. */

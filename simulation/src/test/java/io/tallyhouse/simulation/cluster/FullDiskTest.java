@@ -82,6 +82,25 @@ class FullDiskTest extends ScriptedRun {
         });
     }
 
+    @Test
+    void aShortPauseOfOneFollowerDoesNotSpendTheReserveOfTheOther() {
+        run(1, 3, () -> {
+            List<Machine> others = fillTheLastHolderForLong();
+            Machine leader = leader();
+            String full = holders.getLast().id();
+            long lag = cluster.status(1).orElseThrow().lagEntries().get(full);
+            Machine follower = others.get(1 - others.indexOf(leader));
+
+            follower.process().pause(SECOND * 9 / 10);
+            world.sleep(2 * SECOND);
+
+            assertThat(cluster.status(1).orElseThrow().lagEntries().get(full))
+                    .isGreaterThanOrEqualTo(lag)
+                    .isPositive();
+            holders.getLast().drive().setFreeBytes(Long.MAX_VALUE);
+        });
+    }
+
     /** The only whole replica takes no command until another has copied it, so nothing else would show it the error. */
     @ParameterizedTest
     @MethodSource("diskSteps")
