@@ -38,3 +38,12 @@ My first version let the feeds be followed meanwhile. A stranger's cursor then m
 nothing false is not found, but it then lacks nothing either. Rebooted partners may take a newer stranger's cursor for proof that they are old; the store then stops and says so. All this is from reading the code.
 
 **Tests.** `WrongDisksTest#norDoesOneThatJoinedItsStoreLater` and `#oneThatTheMarkProvesCurrentIsKeptOut`. Both fail without the check.
+
+## A lead that did not hold: our own disk is disowned
+
+A reader (a model) suspected that this check can refuse a disk of the same store. We tried the two likeliest ways, and both pass with no change.
+
+- A partner's disk is replaced while a node is away, so that its feed starts with objects that the node never saw. Feeds are numbered by the clock, so those lie past the node's cursor.
+- An old copy comes back whose objects were all deleted since. A disk in doubt serves its feed only once it has dropped such rows.
+
+`WrongDisksTest#ourOwnIsNotDisownedByADiskThatWasReplacedWhileItWasAway` and `#norIsAnOldCopyOfOursWhoseObjectsWereAllDeletedSince` keep them. We did not try moves of groups during the check.

@@ -18,3 +18,17 @@ A copy's map also keeps the original's client addresses for a node that is not s
 **Cost.** One more field in the handshake. If all the nodes in a file move at once, a peer that it does not name hears them only once its own file or map has their new addresses.
 
 **Tests.** `NettyTransportTest#aCopyIsNotHeardByAnOriginalThatOnlyItsMapNames` and `#aNodeThatMovedAloneIsHeardByAPeerThatOnlyItsMapNames`.
+
+## Still open: what addresses cannot tell
+
+A reader (a model) suspected that a node which was moved as the manual says can be taken for a copy. That holds if its file names no other node, or if it moves with an empty disk, since it then cannot show that another node has stayed.
+A peer that its file does not name refuses it, and says why, until that peer's file or map has the new address. The manual now asks for the step that avoids this.
+
+| option | why not |
+|---|---|
+| Hear a caller whose files are [no copy](bug-two-rebuilds-issue-the-same-ids.md) | A cloned volume passes that check, and would reach the original again. |
+| Let a node with an empty disk pass | The runbook gives a copy's workers empty directories. |
+| Refuse every caller that the receiver does not know | A node that was away while its peers were replaced learns its map from just such callers, and so does an empty one. |
+
+We rejected these by reasoning, and changed no code. `CopiedNodeTest` has expected failures for both moves, and for both receivers that do not know the caller.
+`ClusterServiceTest#aCopySendsNoClientToTheOriginalOfANodeThatWasNotStarted` is one for the client addresses.

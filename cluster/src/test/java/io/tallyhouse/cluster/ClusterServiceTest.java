@@ -290,6 +290,24 @@ class ClusterServiceTest {
     }
 
     @Test
+    void aCopySendsNoClientToTheOriginalOfANodeThatWasNotStarted() throws Exception {
+        start("n1", "n2", "n3");
+        awaitLeaders("n1", "n2", "n3", "n1", "n2", "n3");
+        ClusterNode original = configured.getLast();
+        List.of("n1", "n2", "n3").forEach(this::stop);
+        configured = Nodes.numbered(3, 9000);
+
+        start("n1", "n2");
+
+        await().atMost(PATIENCE).until(() -> clusters.get("n1").map().nodes().containsAll(configured.subList(0, 2)));
+        KnownBug.stillFails(
+                "the copy's nodes",
+                () -> assertThat(clusters.get("n1").map().nodes())
+                        .as("the copy's nodes")
+                        .doesNotContain(original));
+    }
+
+    @Test
     void nodesThatKnowOfAClusterWaitToBeAddedAndFoundNoOther() throws Exception {
         start("n1", "n2", "n3");
         ClusterAdmin admin = clusters.get("n1").admin();

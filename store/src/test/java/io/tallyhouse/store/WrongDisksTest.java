@@ -122,6 +122,55 @@ class WrongDisksTest extends ThreeNodeTest {
         assertThat(cluster.via("b").list("ours/", "", 100)).isEqualTo(ours);
     }
 
+    @Test
+    void ourOwnIsNotDisownedByADiskThatWasReplacedWhileItWasAway() throws IOException {
+        StoredObject gone = putMany("a", "gone/", 1).getFirst();
+        cluster.awaitRepaired();
+        cluster.via("a").deleteAll(List.of(gone.version()));
+        cluster.awaitRepaired();
+        cluster.powerOff("c");
+        cluster.awaitPact("a", "b");
+        List<StoredObject> missed = putMany("a", "missed/", 5);
+        replaceDiskOf("b");
+
+        cluster.start("c");
+
+        assertAllHold(missed);
+    }
+
+    @Test
+    void norIsAnOldCopyOfOursWhoseObjectsWereAllDeletedSince() throws IOException {
+        replaceDiskOf("c");
+        List<StoredObject> gone = putMany("a", "gone/", 5);
+        cluster.awaitRepaired();
+        cluster.stop("c");
+        Path backup = cluster.backUp("c");
+        cluster.start("c");
+        cluster.via("a").deleteAll(gone.stream().map(StoredObject::version).toList());
+        List<StoredObject> kept = putMany("a", "kept/", 5);
+        cluster.awaitRepaired();
+        cluster.powerOff("c");
+        cluster.restore("c", backup);
+
+        cluster.start("c");
+
+        assertAllHold(kept);
+    }
+
+    private void replaceDiskOf(String node) throws IOException {
+        cluster.powerOff(node);
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.awaitCaughtUp(node);
+    }
+
+    private void assertAllHold(List<StoredObject> objects) {
+        cluster.awaitRepaired();
+        assertThat(cluster.holders)
+                .allSatisfy(node ->
+                        assertThat(cluster.metric(node, "store.objects")).isEqualTo(objects.size()));
+    }
+
     /** Its cursors are past the ends of our feeds. */
     private void startAOnTheDiskOfAnotherStore(Path elsewhere) throws IOException {
         cluster.powerOff("a");
