@@ -24,8 +24,30 @@ Tables still take turns over the shards by their count. [Tenant ids](bug-rolling
 
 **Cost.** A tenant has serials for about 17 billion tables.
 
-**Still open.** Snapshot ids and pin numbers are issued again in both cases. Snapshot ids must increase, so chance cannot help. A backup that is restored block by block differs in nothing from a power cut. The only sound cure
+**Left open by that.** Snapshot ids and pin numbers were issued again in both cases. Snapshot ids must increase, so chance cannot help. A backup that is restored block by block differs in nothing from a power cut. The only sound cure
 is to treat every reboot of all of a shard's nodes as a rebuild, which would give every table ids of 16 digits, a gap and new renderings each time. We judged that too large a change to make safely, and did not try it.
 
 **Tests.** `ReviewTest#twoRebuildsFromOneCopyIssueDifferentIdsThoughTheClockShowsNoTimeSinceIt` and `#afterABackupNoTableGetsALostOnesIdAndNoTenantTakesALostOnesTokens`.
-`RebuiltShardTest#norAfterABackupThatPassesForAPowerCut` is expected to fail.
+
+## A backup's files give it away
+
+The runbook's backup is made file by file, and such a copy does differ from a power cut: its files have other inodes and times of birth.
+
+**Fix.** Each run records those two of the log's header. A start that finds others, and that the machine's mark does not prove current, notes in each replica's state that it is copied. A leader with that note flags its first
+batch, and every replica then raises its floor as after a rebuild, before the batch's commands. The note is dropped once that batch is committed, or when a voter without the note is heard. So one copy
+beside two nodes' own disks moves nothing, and neither does a power cut.
+
+| option | why not |
+|---|---|
+| Treat a copy as an old disk, and wait for `rebuild` | Moving a whole cluster to new disks would stop it, and two of three replicas would copy all their rows. |
+| Have each node ask for the jump as it starts | A commit through a worker with an empty directory could come first. |
+| Use the time of the last change to the inode | `chown` moves it, and some container platforms run that at every start. |
+
+**Cost.** The log, a batch and the messages between replicas gain a field each, and a replica's state one. A cluster whose directories were all copied gets ids of 16 digits and a gap, even if the copy lacked nothing. If the leader changes
+just as it commits the flagged batch, the floor rises twice.
+
+**Tests.** `BackupTest`, whose two cases of a whole backup fail if the flag is ignored, and `UpAndDownIT#aBackupOnRebootedMachinesIssuesNoSnapshotIdAgain`, which was run only with the fix.
+
+**Still open.** A snapshot of the volumes that is rolled back block by block keeps its inodes, and a backup that 0.2.0 made has no record of them. No node can tell the first from a power cut, since every byte that it can read is the same.
+Raising the floor after every power cut would cover it, and would refuse every commit that was prepared before the cut and give all tables long ids. We did not try that.
+`RebuiltShardTest#norAfterABackupThatPassesForAPowerCut` is expected to fail. Two rebuilds from one copy with the clock behind it are as they were.

@@ -15,8 +15,8 @@ public interface StateMachine {
     ByteString query(ByteString query, LogPosition position, Rows rows);
 
     /**
-     * Runs like a command, before any other, when an operator has rebuilt the group from a copy that may lack
-     * acknowledged commands. Whatever the rows count must jump past all that those commands could have issued.
+     * Runs like a command, before any other, when the group goes on from a copy that may lack acknowledged commands:
+     * after a rebuild, or from a backup. Whatever the rows count must jump past all that those commands could have issued.
      *
      * @param gap from the last command that the copy holds until the rebuild, by the wall clock
      */

@@ -5,6 +5,7 @@ import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.platform.SystemPlatform;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -53,9 +54,13 @@ final class FaultyPlatform implements Platform {
     final AtomicLong wallOffsetMs = new AtomicLong();
     volatile boolean dropsTimers;
     volatile Duration syncDelay = Duration.ZERO;
+    volatile Duration diskWorkDelay = Duration.ZERO;
     private final Platform real;
 
-    FaultyPlatform(Settings settings) {
+    private final long filesId;
+
+    FaultyPlatform(Settings settings, long filesId) {
+        this.filesId = filesId;
         real = new SystemPlatform(settings, InstantSource.system());
     }
 
@@ -87,7 +92,10 @@ final class FaultyPlatform implements Platform {
 
     @Override
     public Executor disk() {
-        return task -> real.disk().execute(syncs.guard(task));
+        return task -> real.disk().execute(syncs.guard(() -> {
+            Uninterruptibles.sleepUninterruptibly(diskWorkDelay);
+            task.run();
+        }));
     }
 
     @Override
@@ -113,6 +121,11 @@ final class FaultyPlatform implements Platform {
     @Override
     public long wallTimeMs() {
         return real.wallTimeMs() + wallOffsetMs.get();
+    }
+
+    @Override
+    public long identityOf(Path file) {
+        return filesId;
     }
 
     @Override

@@ -35,6 +35,9 @@ final class TestNode {
 
     final AtomicInteger commandsApplied = new AtomicInteger();
 
+    /** A crash is acted out by copying the files, so only {@link #restoreBackup} changes it. */
+    private long filesId = 1;
+
     TestNode(String id, Path directory, InProcessNetwork network, Settings settings) {
         this.id = id;
         this.directory = directory;
@@ -43,7 +46,7 @@ final class TestNode {
     }
 
     void start() {
-        platform = new FaultyPlatform(settings);
+        platform = new FaultyPlatform(settings, filesId);
         metrics = new SimpleMeterRegistry();
         service = ReplicationService.start(
                 directory,
@@ -151,6 +154,13 @@ final class TestNode {
     void restoreDisk(Path copy) throws IOException {
         wipe();
         Files.move(copy, directory);
+    }
+
+    /** File by file, and on a machine that has rebooted. */
+    void restoreBackup(Path copy) throws IOException {
+        restoreDisk(copy);
+        Files.deleteIfExists(mark());
+        filesId++;
     }
 
     void wipe() throws IOException {

@@ -59,6 +59,13 @@ public final class GroupLog {
         statePosition = write(record().setState(change.apply(state().toBuilder())));
     }
 
+    /** No id can be issued again on account of this disk's being a copy. */
+    public synchronized void settleCopy() {
+        if (state().getCopied()) {
+            update(state -> state.setCopied(false));
+        }
+    }
+
     public synchronized void append(List<Entry> entries, long commitIndex) {
         appendUnhurried(entries, commitIndex);
         writer.hurry();

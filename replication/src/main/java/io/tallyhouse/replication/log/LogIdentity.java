@@ -15,8 +15,13 @@ final class LogIdentity {
 
     private LogIdentity() {}
 
+    /** It is written once. */
+    static Path file(Path directory) {
+        return directory.resolve("header");
+    }
+
     static long readOrCreate(Path directory, LongSupplier newId) throws IOException {
-        Path file = directory.resolve("header");
+        Path file = file(directory);
         if (!Files.exists(file)) {
             Path draft = directory.resolve("header.new");
             Files.deleteIfExists(draft);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class SharedLog implements Closeable {
     private final StepTimer syncTimes;
     private final long logId;
     private final long runId;
+    private final long filesId;
     private final long retainedBytes;
     private final long heldBytes;
     private final boolean proven;
@@ -58,15 +60,18 @@ public final class SharedLog implements Closeable {
         runId = platform.randomLong() >>> 2;
         Disk.createDirectories(directory);
         logId = LogIdentity.readOrCreate(directory, platform::randomLong);
+        filesId = platform.identityOf(LogIdentity.file(directory));
         segments = new Segments(directory, Math.clamp(retainedBytes / 8, 4096, MAX_SEGMENT_BYTES));
 
         Map<Integer, GroupRecords> found = new TreeMap<>();
         SequencedSet<Long> runIds = new LinkedHashSet<>();
+        AtomicLong lastFilesId = new AtomicLong();
         long end;
         try {
             end = LogScan.scan(segments, logId, (record, position) -> {
                 if (record.hasRunId()) {
                     runIds.addLast(record.getRunId());
+                    lastFilesId.set(record.getFilesId());
                 } else {
                     found.computeIfAbsent(record.getGroup(), _ -> new GroupRecords())
                             .accept(record, position);
@@ -80,7 +85,7 @@ public final class SharedLog implements Closeable {
         writer = new LogWriter(end, this::store, platform.logWriter(), platform::nanoTime);
         found.forEach((group, records) -> groups.put(group, groupLog(group, records)));
         RunMark.Verdict verdict = mark.judge(runIds, end);
-        beginRun(verdict, runIds, end);
+        beginRun(verdict, runIds, end, lastFilesId.get() != 0 && lastFilesId.get() != filesId);
         proven = verdict == RunMark.Verdict.CURRENT
                 && !groups.isEmpty()
                 && groups.values().stream().noneMatch(group -> group.state().getRecovering());
@@ -150,12 +155,16 @@ public final class SharedLog implements Closeable {
      * The mark moves only once the log says which groups are in doubt, so a second crash cannot clear the doubt. On an
      * empty or old disk it stays until a group runs, so that the right disk can still be put back.
      */
-    private void beginRun(RunMark.Verdict verdict, SequencedSet<Long> runIds, long end) throws IOException {
+    private void beginRun(RunMark.Verdict verdict, SequencedSet<Long> runIds, long end, boolean isCopy)
+            throws IOException {
         boolean isOld = verdict == RunMark.Verdict.OLD;
         for (Map.Entry<Integer, GroupLog> group : groups.entrySet()) {
             if (verdict != RunMark.Verdict.CURRENT && group.getValue().state().getIncarnation() != 0) {
                 boolean missed = isOld && mark.showsOld(group.getKey(), runIds, end);
-                group.getValue().update(state -> state.setRecovering(true).setKnownOld(missed || state.getKnownOld()));
+                group.getValue()
+                        .update(state -> state.setRecovering(true)
+                                .setKnownOld(missed || state.getKnownOld())
+                                .setCopied(isCopy || state.getCopied()));
             }
         }
         recordRun();
@@ -168,7 +177,8 @@ public final class SharedLog implements Closeable {
     }
 
     private void recordRun() throws IOException {
-        writer.append(List.of(LogRecord.newBuilder().setRunId(runId).build()));
+        writer.append(List.of(
+                LogRecord.newBuilder().setRunId(runId).setFilesId(filesId).build()));
         writer.sync();
     }
 

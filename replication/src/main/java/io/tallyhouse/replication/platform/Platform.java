@@ -1,5 +1,7 @@
 package io.tallyhouse.replication.platform;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Executor;
 
 /** Every thread, clock and source of chance that replication uses, so that a simulation can supply its own. */
@@ -26,6 +28,9 @@ public interface Platform extends AutoCloseable {
     long wallTimeMs();
 
     long randomLong();
+
+    /** Not zero. It outlasts reboots and renames, and differs for a copy of the file. */
+    long identityOf(Path file) throws IOException;
 
     /** Waits for running tasks, and drops later ones. */
     @Override

@@ -1,11 +1,16 @@
 package io.tallyhouse.replication.platform;
 
+import com.google.common.hash.Hashing;
 import io.tallyhouse.model.Scheduling;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.replication.ReplicationSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -94,6 +99,16 @@ public final class SystemPlatform implements Platform {
     @Override
     public long wallTimeMs() {
         return wallClock.millis();
+    }
+
+    /** A device's number can change at a reboot, and a deleted file's inode can go to its copy. */
+    @Override
+    public long identityOf(Path file) throws IOException {
+        Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
+        return Hashing.farmHashFingerprint64()
+                        .hashUnencodedChars(attributes.get("ino") + " " + attributes.get("creationTime"))
+                        .asLong()
+                | 1;
     }
 
     @Override

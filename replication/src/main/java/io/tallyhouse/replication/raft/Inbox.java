@@ -54,6 +54,10 @@ final class Inbox {
         if (message == null) {
             return;
         }
+        // A backup is brought back on every node, so the group has either gone on or moved its ids.
+        if (!envelope.getCopied() && node.state().isVotingMember(sender)) {
+            context.log().settleCopy();
+        }
         if (envelope.hasAppendedThrough() || envelope.hasMismatch()) {
             followers.answered(sender, envelope.getRowsBehind());
             feeds.answered(sender, envelope, () -> node.handle(message));

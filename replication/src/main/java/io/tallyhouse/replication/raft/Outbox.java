@@ -76,6 +76,7 @@ final class Outbox implements io.microraft.transport.Transport {
         return Envelope.newBuilder()
                 .setGroup(context.group())
                 .setGeneration(generation)
+                .setCopied(context.log().state().getCopied())
                 .setFromIncarnation(Models.member(node.get().getLocalEndpoint()).getIncarnation())
                 .setToIncarnation(Models.member(target).getIncarnation())
                 .setTerm(term)

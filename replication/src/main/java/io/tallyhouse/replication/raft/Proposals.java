@@ -54,6 +54,7 @@ final class Proposals {
     private final Deque<Sent> unanswered = new ArrayDeque<>();
 
     private final AtomicInteger replicating = new AtomicInteger();
+    private int termThatMovedIds;
 
     Proposals(
             GroupContext context,
@@ -106,11 +107,20 @@ final class Proposals {
             return;
         }
         LogPosition now = clock.now();
-        if (queue.isEmpty() && settled && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
+        boolean afterBackup =
+                termThatMovedIds != state.term() && context.log().state().getCopied();
+        if (!afterBackup
+                && queue.isEmpty()
+                && settled
+                && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
         List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Feed.APPEND_BYTES);
         Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
+        if (afterBackup) {
+            batch.setAfterBackup(true);
+            termThatMovedIds = state.term();
+        }
         requests.forEach(request -> batch.addCommands(request.payload()));
         entrySizes.record(requests.size());
         forgetAnswered();
@@ -120,7 +130,12 @@ final class Proposals {
                 : queuedTimes.finish(requests.getFirst().arrivalNanos());
         unanswered.add(new Sent(requests, sentNanos));
         var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
-                .whenComplete((committed, _) -> replicated(requests, sentNanos, committed));
+                .whenComplete((committed, _) -> {
+                    if (afterBackup && committed != null) {
+                        context.log().settleCopy();
+                    }
+                    replicated(requests, sentNanos, committed);
+                });
     }
 
     /** An entry's time counts from its append. Behind a long queue, its commands have already used all of theirs. */

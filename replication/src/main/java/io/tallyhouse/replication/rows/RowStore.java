@@ -121,15 +121,15 @@ public final class RowStore {
                         entry.getRebuild().getWallTimeMs()));
         requireWhole();
         broken = true;
+        if (commands.getAfterBackup()) {
+            moveIds(position.wallTimeMs() - applied.getWallTimeMs(), position, machine);
+        }
         List<ByteString> replies = new ArrayList<>(commands.getCommandsCount());
         for (ByteString command : commands.getCommandsList()) {
             replies.add(database.run(rows -> machine.apply(command, position, rows)));
         }
         if (entry.hasRebuild()) {
-            database.run(rows -> {
-                machine.rebuilt(Duration.ofMillis(entry.getRebuild().getGapMs()), position, rows);
-                return ByteString.EMPTY;
-            });
+            moveIds(entry.getRebuild().getGapMs(), position, machine);
             choose();
         }
         broken = false;
@@ -143,6 +143,13 @@ public final class RowStore {
                 .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
                 .build();
         return replies;
+    }
+
+    private void moveIds(long gapMs, LogPosition position, StateMachine machine) {
+        database.run(rows -> {
+            machine.rebuilt(Duration.ofMillis(gapMs), position, rows);
+            return ByteString.EMPTY;
+        });
     }
 
     /** Call it after each entry, once its replies are on their way. */

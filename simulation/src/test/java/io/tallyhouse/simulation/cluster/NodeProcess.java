@@ -4,6 +4,7 @@ import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -117,6 +118,12 @@ final class NodeProcess implements Platform {
     @Override
     public long wallTimeMs() {
         return machine.wallTimeMs();
+    }
+
+    /** Disks are rolled back block by block. */
+    @Override
+    public long identityOf(Path file) {
+        return 1;
     }
 
     @Override
