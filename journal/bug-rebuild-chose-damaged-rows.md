@@ -9,9 +9,14 @@
 **Fix.** A rebuild takes the best of the sound copies. That alone would have lost commands where the better copy was about to be mended, so it is refused while mending has a source. It is also refused if every
 copy is damaged, unless the group has one node. The chosen replica checks its rows once more when it gets the order, since its last check may be a day old and the others give up their rows for it.
 
-**Cost.** A rebuild reads each chosen copy once. If that takes over 30 s, the command reports a failure although the rebuild goes on; it is safe to repeat. Replicas' answers gain a field.
+**Cost.** A rebuild reads each chosen copy once. Replicas' answers gain a field.
 
 **Test.** `DamagedCopyTest`.
+
+## The check had to fit in 30 s
+
+A reader (a model) noted that the order's call timed out after 30 s. The rebuild of a large shard went on, but the command reported a failure. The call now waits for up to an hour, and still fails at once if the connection is lost.
+`DamagedCopyTest#itWaitsForALongCheckOfTheRows` failed without that. The command line asks again after two minutes and gives up after twenty, which we did not run.
 
 ## A lead that did not hold: the damaged log
 

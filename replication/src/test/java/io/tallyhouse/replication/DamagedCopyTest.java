@@ -10,8 +10,10 @@ import io.tallyhouse.model.RebuildPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +60,21 @@ class DamagedCopyTest {
 
         assertThat(rebuild().sources()).containsExactly("b");
         assertThat(cluster.node("b").directory.resolve("groups/1/rows.damaged")).exists();
+    }
+
+    @Test
+    void itWaitsForALongCheckOfTheRows() throws Exception {
+        stopAll(Map.of());
+        cluster.start("b", "c");
+        awaitPlan();
+        cluster.node("b").platform.diskWorkDelay = Duration.ofSeconds(31);
+
+        CompletableFuture<Optional<RebuildPlan>> rebuilt =
+                cluster.node("c").replicas().rebuild(GROUP);
+        Thread.sleep(Duration.ofSeconds(5));
+        cluster.node("b").platform.diskWorkDelay = Duration.ZERO;
+
+        assertThat(rebuilt.get().orElseThrow().sources()).containsExactly("b");
     }
 
     @Test

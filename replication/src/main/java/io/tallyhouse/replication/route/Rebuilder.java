@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds the best copy of a stopped group, from any node, and has its holder start the group again from it. */
 record Rebuilder(int group, List<String> nodes, Transport transport) {
-    /** The source applies the end of its log before it answers. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    /** The source reads all its rows before it answers. The call fails at once if its node dies. */
+    private static final Duration TIMEOUT = Duration.ofHours(1);
 
     CompletableFuture<Optional<RebuildPlan>> plan() {
         return hear().thenApply(this::planFrom);
