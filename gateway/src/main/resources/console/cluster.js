@@ -13,6 +13,7 @@ const TROUBLES = {
   "store.disk.failing": "disk failing",
   "store.recovering": "store catching up",
   "replication.groups.waiting": "replicas waiting",
+  "store.copies.wanted": "lacks copies",
 };
 const CHORES = {
   Expiry: ["tidy"],

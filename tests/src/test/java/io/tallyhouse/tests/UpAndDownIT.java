@@ -10,9 +10,11 @@ import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.node.local.ClusterFile;
+import io.tallyhouse.node.local.LocalCluster;
 import io.tallyhouse.node.local.PortRange;
 import io.tallyhouse.tests.client.Run;
 import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,12 +143,7 @@ class UpAndDownIT {
         Path backup = parent.resolve("backup");
         succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
         succeed("down", "--dir", directory);
-        assertThat(new ProcessBuilder("cp", "-a", data.toString(), backup.toString())
-                        .start()
-                        .onExit()
-                        .join()
-                        .exitValue())
-                .isZero();
+        copy(data, backup);
         succeed("up", "--dir", directory);
         succeed("tenant", "create", "lost", "--dir", directory);
         succeed("down", "--dir", directory);
@@ -157,6 +155,55 @@ class UpAndDownIT {
         Run.of("check --dir", directory).failsWith(4, "is stopped");
         succeed("rebuild", "--confirm", "--dir", directory);
         succeed("up", "--dir", directory);
+    }
+
+    @Test
+    void aBackupOnRebootedMachinesIssuesNoSnapshotIdAgain() throws IOException {
+        Path backup = parent.resolve("backup");
+        succeed("up", "--dir", directory, "--port", ports.first(), "--set", "cluster.shards=2");
+        ClusterFile cluster = ClusterFile.read(directory);
+        TenantCredentials credentials;
+        TableIdentifier name;
+        try (Tallyhouse client = connect(cluster)) {
+            credentials = client.admin(cluster.adminToken()).createTenant("acme");
+            Tenant tenant = client.tenant(credentials);
+            tenant.createNamespace(Events.NAMESPACE);
+            name = Events.create(tenant, "events").name();
+        }
+        succeed("down", "--dir", directory);
+        copy(directory, backup);
+        long lost = appendAfterAReboot(credentials, name);
+        TestNode.delete(directory);
+        copy(backup, directory);
+
+        long next = appendAfterAReboot(credentials, name);
+
+        assertThat(lost).isOne();
+        assertThat(next).isGreaterThan(lost);
+        assertThat(appendAfterAReboot(credentials, name)).isEqualTo(next + 1);
+    }
+
+    @Test
+    void downFindsTheNodesOfADirectoryThatWasMoved() throws IOException {
+        succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
+        ClusterFile cluster = ClusterFile.read(directory);
+        Path moved = Files.move(directory, parent.resolve("moved"));
+        try {
+            succeed("down", "--dir", moved);
+
+            assertThat(running(cluster)).isEmpty();
+        } finally {
+            Files.move(moved, directory);
+        }
+    }
+
+    @Test
+    void upFailsIfOnlyTheStoreIsStopped() throws IOException {
+        succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
+        succeed("down", "--dir", directory);
+        TestNode.delete(directory.resolve("node1/store"));
+
+        fail("tallyhouse rebuild", "up", "--dir", directory);
     }
 
     @Test
@@ -223,6 +270,25 @@ class UpAndDownIT {
                 .map(node -> ProcessHandle.of(node.pid())
                         .flatMap(process -> process.info().command()))
                 .flatMap(Optional::stream);
+    }
+
+    private long appendAfterAReboot(TenantCredentials credentials, TableIdentifier name) throws IOException {
+        for (ClusterFile.Entry node : ClusterFile.read(directory).nodes()) {
+            LocalCluster.forgetMarks(node);
+        }
+        succeed("up", "--dir", directory);
+        try (Tallyhouse client = connect(ClusterFile.read(directory))) {
+            Table table = client.tenant(credentials).table(name);
+            table.append(Events.rows(1));
+            return table.files().snapshotId();
+        } finally {
+            succeed("down", "--dir", directory);
+        }
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        Process copying = new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start();
+        assertThat(copying.onExit().join().exitValue()).isZero();
     }
 
     private String succeed(Object... arguments) throws IOException {

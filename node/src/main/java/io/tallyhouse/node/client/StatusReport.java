@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 /** The cluster's status as tables for a terminal. */
 record StatusReport(ClusterStatus status) {
     private static final long SILENT_AFTER_SECONDS = 3;
+    /** Partners confirm even a write that they took part in only after a few rounds. */
+    private static final long USUAL_REPAIR_SECONDS = 15;
+
     private static final List<String> NODE_HEADINGS = List.of(
             "NODE",
             "ZONE",
@@ -139,12 +142,17 @@ record StatusReport(ClusterStatus status) {
                         "replication.groups.damaged",
                         "rows damaged",
                         "replication.groups.waiting",
-                        "replicas waiting")
+                        "replicas waiting",
+                        "store.copies.wanted",
+                        "lacks copies")
                 .forEach((figure, trouble) -> {
                     if (node.figures().getOrDefault(figure, 0.0) > 0 && !troubles.contains(trouble)) {
                         troubles.add(trouble);
                     }
                 });
+        if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
+            troubles.add("partners behind");
+        }
         return troubles;
     }
 

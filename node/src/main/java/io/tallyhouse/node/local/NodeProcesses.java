@@ -33,10 +33,15 @@ final class NodeProcesses {
     /** No process has it, whereas {@code kill} would take 0 or -1 to mean many. */
     private static final long NO_PID = Integer.MAX_VALUE;
 
+    /** Unlike the path of its configuration, a process's working directory follows a rename. */
+    private static final String RUNS_IN_ITS_DIRECTORY = "-Dtallyhouse.local";
+
     /** The default limits on requests in progress and on caches add up to nearly this. */
     private static final long MIN_HEAP_MB = 2048;
 
     private static final long MAX_HEAP_MB = 3072;
+
+    private static final boolean HAS_PROC = Files.exists(Path.of("/proc/self/cwd"));
 
     private final Layout layout;
     private final Lifetime lifetime;
@@ -65,6 +70,7 @@ final class NodeProcesses {
                 .filter(line -> line.startsWith("-"))
                 .forEach(command::add);
         command.addAll(shareOfMachine(layout.nodeIds().size()));
+        command.add(RUNS_IN_ITS_DIRECTORY);
         command.addAll(jvmOptions);
         Splitter.on(' ')
                 .omitEmptyStrings()
@@ -129,11 +135,13 @@ final class NodeProcesses {
         return Collections.indexOfSubList(arguments, List.of("io.tallyhouse.node.Main", "node")) >= 0
                 && arguments.stream()
                         .filter(argument -> argument.endsWith(node + ".properties"))
-                        .anyMatch(argument -> isInDirectory(process, argument.replaceFirst("^--config=", "")));
+                        .map(argument -> Path.of(argument.replaceFirst("^--config=", "")))
+                        .map(file -> HAS_PROC && arguments.contains(RUNS_IN_ITS_DIRECTORY) ? file.getFileName() : file)
+                        .anyMatch(file -> isInDirectory(process, file));
     }
 
     /** A node that was started by hand may have been given a link, or a relative path. */
-    private boolean isInDirectory(ProcessHandle process, String path) {
+    private boolean isInDirectory(ProcessHandle process, Path path) {
         try {
             return Path.of("/proc", Long.toString(process.pid()), "cwd")
                     .resolve(path)

@@ -17,7 +17,7 @@ final class Readiness implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** @param isStoppage whether a shard has no leader, and the cluster says that it waits for an operator */
+    /** @param isStoppage whether a shard or the store does not serve, and the cluster says that it waits for an operator */
     record Obstacle(String reason, boolean isStoppage) {}
 
     private final HttpClient http;
@@ -37,9 +37,9 @@ final class Readiness implements AutoCloseable {
      * @param redundant whether every replica must have caught up, and not just a majority
      */
     Optional<Obstacle> obstacle(ClusterFile cluster, boolean redundant) throws InterruptedException {
+        Optional<Obstacle> stoppedStore = Optional.empty();
         for (ClusterFile.Entry node : cluster.nodes()) {
             try {
-
                 JsonNode status = JSON.readTree(get(node.url().resolve("/admin/v1/cluster"), cluster));
                 List<String> stopped = status.path("stopped")
                         .valueStream()
@@ -53,8 +53,16 @@ final class Readiness implements AutoCloseable {
                         .valueStream()
                         .anyMatch(member -> member.path("id").asText().equals(node.id())
                                 && member.path("state").asText().equals("active"));
-                if (redundant && active) {
-                    get(node.url().resolve("/health"), cluster);
+                if (active && (redundant || !stopped.isEmpty())) {
+                    try {
+                        get(node.url().resolve("/health"), cluster);
+                    } catch (IOException unwell) {
+                        if (stopped.isEmpty()) {
+                            throw unwell;
+                        }
+                        // It may only be waiting for a later node, which is still starting.
+                        stoppedStore = Optional.of(new Obstacle(String.join("\n", stopped), true));
+                    }
                 }
                 List<String> waiting = status.required("shards")
                         .valueStream()
@@ -69,7 +77,7 @@ final class Readiness implements AutoCloseable {
                 return Optional.of(new Obstacle("%s does not serve: %s".formatted(node.id(), notYet), false));
             }
         }
-        return Optional.empty();
+        return stoppedStore;
     }
 
     @Override

@@ -42,6 +42,21 @@ class StatusReportTest {
         assertThat(report.lines(false)).anyMatch(line -> line.endsWith(trouble));
     }
 
+    @ParameterizedTest
+    @CsvSource({"store.copies.wanted, 1, lacks copies", "store.repair.backlog.age.seconds, 60, partners behind"})
+    void soIsAFileThatLacksACopy(String figure, double value, String trouble) {
+        StatusReport report = withFigures(Map.of(figure, value));
+
+        assertThat(report.isWell()).isFalse();
+        assertThat(report.lines(false)).anyMatch(line -> line.endsWith(trouble));
+    }
+
+    @Test
+    void writesThatPartnersAreAboutToConfirmAreNone() {
+        assertThat(withFigures(Map.of("store.repair.backlog.age.seconds", 3.0)).isWell())
+                .isTrue();
+    }
+
     @Test
     void aNodeThatIsStillLeavingIsNotWell() {
         assertThat(of("leaving", Map.of("store.recovering", 0.0)).isWell()).isFalse();
