@@ -16,3 +16,15 @@ since a backup may have lost more skips than the restore makes. That is a new co
 
 **Tests.** `ReviewTest#afterABackupANodeWithNoDoubtsIssuesNoLivingTenantsId` and `#afterAReviewNewTenantsComeAfterEveryAccount`.
 The tester's script passed in one run after the fix.
+
+## Reboots used up the ids
+
+**Found by** a reader (a model).
+
+**How it showed.** After some 21,000 reboots of the registry's nodes, every new tenant was refused for good with "the cluster has used all tenant ids". No id was issued twice. A container that keeps crashing gets there in months.
+
+**Fix.** Once the ids are 100 million ahead of the clock, which takes a thousand reboots, a reboot skips only 1,000. That leaves room for over a million more.
+
+**Cost.** Such a cluster could issue a living tenant's id again if it is brought back from volumes of different times, over 1,000 ids were used or skipped between them, and a tenant is made before the review ends.
+
+**Test.** `TenantIdsTest` failed without the fix.

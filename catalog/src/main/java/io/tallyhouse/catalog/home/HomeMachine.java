@@ -97,7 +97,7 @@ public final class HomeMachine implements StateMachine {
             case CLAIM_CHORES -> ChoreRows.claim(command.getKeyLifetimeMs(), position, rows);
             case ASK_FOR_REVIEW -> ReviewRows.ask(position, rows);
             case SKIP_TENANT_IDS -> {
-                RegistryRows.skipTenantIds(Duration.ZERO, position, rows);
+                RegistryRows.skipTenantIdsAfterAReboot(position, rows);
                 yield HomeReply.getDefaultInstance();
             }
             case PASS_TENANT_ID -> RegistryRows.passTenantId(command.getPassTenantId(), rows);

@@ -26,17 +26,33 @@ final class RegistryRows {
     private static final long MOST_SKIPPED = 10_000_000;
     private static final long LEAST_SKIPPED = 100_000;
     private static final long MOST_TENANTS_PER_SECOND = 100;
+    private static final long FAR_AHEAD = 100_000_000;
+    private static final long SKIPPED_WHEN_FAR_AHEAD = 1_000;
 
     private RegistryRows() {}
 
     /** Tenant ids are too short for an {@link IdFloor}, but follow the clock for the same reason, at one a second. */
     static void skipTenantIds(Duration gap, LogPosition position, WritableRows rows) {
-        long byClock = Math.min(position.wallTimeMs() / 1000 - FIRST_RELEASE_SECONDS, MOST_SECONDS);
-        long skipped =
-                Math.clamp(LEAST_SKIPPED + gap.toSeconds() * MOST_TENANTS_PER_SECOND, LEAST_SKIPPED, MOST_SKIPPED);
+        skip(
+                Math.clamp(LEAST_SKIPPED + gap.toSeconds() * MOST_TENANTS_PER_SECOND, LEAST_SKIPPED, MOST_SKIPPED),
+                position,
+                rows);
+    }
+
+    /** Nothing bounds the number of reboots, so they skip less once the ids are far ahead of the clock. */
+    static void skipTenantIdsAfterAReboot(LogPosition position, WritableRows rows) {
+        boolean isFarAhead = lastTenant(rows) - Math.max(0, byClock(position)) > FAR_AHEAD;
+        skip(isFarAhead ? SKIPPED_WHEN_FAR_AHEAD : LEAST_SKIPPED, position, rows);
+    }
+
+    private static void skip(long count, LogPosition position, WritableRows rows) {
         rows.put(
                 HomeKeys.lastTenant(),
-                Ints.toByteArray(Ints.saturatedCast(Math.max(lastTenant(rows), byClock) + skipped)));
+                Ints.toByteArray(Ints.saturatedCast(Math.max(lastTenant(rows), byClock(position)) + count)));
+    }
+
+    private static long byClock(LogPosition position) {
+        return Math.min(position.wallTimeMs() / 1000 - FIRST_RELEASE_SECONDS, MOST_SECONDS);
     }
 
     static HomeReply passTenantId(int issued, WritableRows rows) {
