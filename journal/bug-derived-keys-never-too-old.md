@@ -13,4 +13,4 @@ and the table may still know the client's key.
 **Cost.** A tenant's creation or new secret that was sent with a UUIDv7 before the upgrade is not recognised after it.
 
 **Tests.** `TenantsTest#aResendThatHasOutlivedItsKeyRevivesNoSecretAndNoTenant` and `NameIdentityTest#aStagedTableGetsNoNameByAKeyThatIsDerivedFromOneTooOld` failed before the fix.
-`ResendsIT#aKeyThatIsTooOldMakesNoTenantAndSetsNoSecret` covers the routes.
+`ResendsIT#aKeyThatIsTooOldMakesNoTenantAndSetsNoSecret` covers the routes. The tester's scripts passed in one run each after the fix: none of 104 dropped tables came back.
