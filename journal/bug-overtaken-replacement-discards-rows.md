@@ -35,7 +35,7 @@ writes its snapshot into it, and the commit brings it back to whichever node it 
 A cookie for every load would be overwritten by the client's later loads, and a client that lists many tables would hold one for each. So only that load sets it, and tables share 16 names.
 
 The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, if an hour passes, or if the same client meanwhile asks for a view of that name or of one that shares its cookie.
-The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history.
+The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history. `EmptyReplacementIT#isRefusedThoughItsCookieIsLost` shows it, and is expected to fail.
 
 `EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send up to 1 KB of cookies.
 

@@ -17,3 +17,5 @@ swaps the head. So that late renewals cannot [starve](bug-sql-replacement-starve
 
 On three nodes of an overloaded machine, three restores of 21,000 files each landed beside a steady writer, in 2 to 5 seconds. The node of a fourth was killed once the writer had waited for 0.8 seconds,
 and the writer went on 2.0 seconds later. That was one run, and the old code was not run beside it.
+
+**Still open.** `BusyRestoreTest#soDoTheyIfItDiesInALaterAttempt` shows the longer lease, and is expected to fail.

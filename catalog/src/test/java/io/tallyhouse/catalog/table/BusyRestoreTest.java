@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
@@ -79,18 +80,19 @@ class BusyRestoreTest {
 
     @Test
     void commitsResumeWithinTwoSecondsOfTheDeathOfASlowRestore() throws InterruptedException {
-        AtomicBoolean isDead = new AtomicBoolean();
-        WriterPause neverClosed = new WriterPause(duration -> {
-            if (isDead.get()) {
-                throw Failure.UNAVAILABLE.because("the node is dead");
-            }
-            return pauseWriters(duration);
-        });
-        beginPausedAttempt(neverClosed);
-        isDead.set(true);
+        dieInPausedAttempt(1);
 
         table.memory.advance(Duration.ofSeconds(2));
         assertThat(table.append(table.data("a"))).isEqualTo(1);
+    }
+
+    @Test
+    void soDoTheyIfItDiesInALaterAttempt() throws InterruptedException {
+        dieInPausedAttempt(2);
+
+        table.memory.advance(Duration.ofSeconds(2));
+        FileEntry file = table.data("a");
+        KnownBug.stillFails("being restored", () -> table.append(file));
     }
 
     @Test
@@ -115,14 +117,33 @@ class BusyRestoreTest {
         assertThat(table.append(file)).isEqualTo(1);
     }
 
+    private void dieInPausedAttempt(int attempt) throws InterruptedException {
+        AtomicBoolean isDead = new AtomicBoolean();
+        WriterPause neverClosed = new WriterPause(duration -> {
+            if (isDead.get()) {
+                throw Failure.UNAVAILABLE.because("the node is dead");
+            }
+            return pauseWriters(duration);
+        });
+        beginPausedAttempt(neverClosed);
+        for (int begun = 1; begun < attempt; begun++) {
+            followSlowAttempt(neverClosed);
+        }
+        isDead.set(true);
+    }
+
     private Head pauseWriters(Duration duration) {
         return table.catalog.commits().pauseWriters(table.id, duration);
     }
 
-    /** The attempt before it is slow, so this one is given over two seconds. */
     private static void beginPausedAttempt(WriterPause pause) throws InterruptedException {
         assertThat(pause.beforeAttempt()).isEmpty();
         assertThat(pause.beforeAttempt()).isEmpty();
+        followSlowAttempt(pause);
+    }
+
+    /** The attempt before it is slow, so this one is given over two seconds. */
+    private static void followSlowAttempt(WriterPause pause) throws InterruptedException {
         Thread.sleep(700);
         assertThat(pause.beforeAttempt()).isPresent();
     }

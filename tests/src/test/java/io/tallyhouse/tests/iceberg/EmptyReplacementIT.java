@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
@@ -67,6 +68,19 @@ class EmptyReplacementIT {
 
         assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
         assertThat(Events.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    /** A client's second replacement of the table overwrites the cookie of its first. */
+    @Test
+    void isRefusedThoughItsCookieIsLost() {
+        table.append(Events.rows(1));
+        Transaction overtaken = replacement();
+        table.append(Events.rows(2));
+        replacement();
+
+        KnownBug.stillFails(
+                "to raise a throwable",
+                () -> assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class));
     }
 
     @Test
