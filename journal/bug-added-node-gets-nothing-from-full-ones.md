@@ -23,3 +23,6 @@
 **Limit.** A newly elected planner knows only what its own node has seen, so nodes that were full before that node started count as equal.
 
 **Tests.** `PlannerTest#theNodeThatFilledFirstIsRelievedFirst` failed without the fix. The first fix had made every unfit node in that class a full one too, and two tests now cover a node that is only unfit.
+
+**The second limit.** The same tester saw `nodes add` refused once all nodes were below `replication.reserved-bytes`. There the runbook was wrong. Adding a node is a command, and so is each step of a move,
+and the reserve is what keeps reads and elections going. So the code is unchanged, and the runbook now says to free space or lower that setting first.
