@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Tenants and their secrets, from any node. */
@@ -232,19 +233,26 @@ public final class Tenants {
         Enrolment.Builder enrolment = Enrolment.newBuilder()
                 .setRegistration(registered)
                 .setFirstSerial(random.nextLong(TableId.MAX_SERIAL / 2));
-        HomeReply installed = shards.propose(
+        HomeReply installed = finishingWith(() -> shards.propose(
                 registered.getHomeShard(),
-                HomeCommand.newBuilder().setTenant(registered.getTenant()).setInstallSecret(enrolment));
+                HomeCommand.newBuilder().setTenant(registered.getTenant()).setInstallSecret(enrolment)));
         finishing(() -> toRegistry(HomeCommand.newBuilder().setActivate(registered)));
         return holder(tenant(registered), installed.getKeyring(), Client.FIRST, registered.getSecretSha256())
                 .orElseThrow(
                         () -> Failure.CONFLICT.because("the secret that this request set has since been replaced"));
     }
 
-    /** Runs the rest of a request that has already changed something, and so may no longer claim that it has not. */
     private static void finishing(Runnable rest) {
-        try {
+        finishingWith(() -> {
             rest.run();
+            return true;
+        });
+    }
+
+    /** Runs the rest of a request that has already changed something, and so may no longer claim that it has not. */
+    private static <T> T finishingWith(Supplier<T> rest) {
+        try {
+            return rest.get();
         } catch (RequestException failure) {
             throw failure.failure() == Failure.UNAVAILABLE
                     ? Failure.UNKNOWN.because(

@@ -23,6 +23,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.replication.MemoryRows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,6 +96,15 @@ class TenantsTest {
         assertThat(tenants.create("globex", "one")).isEqualTo(first);
         assertFails(Failure.ALREADY_EXISTS, () -> tenants.create("globex", "two"));
         assertFails(Failure.INVALID, () -> tenants.create("a/b", "two"));
+    }
+
+    @Test
+    void aSecretThatTheRegistryHasTakenIsNotSaidToHaveChangedNothing() {
+        Iterator<Fault> faults = List.of(Fault.NONE, Fault.REFUSE).iterator();
+
+        assertFails(
+                Failure.UNKNOWN,
+                () -> cluster.network.during(faults::next, () -> tenants.replaceSecret("acme", "new")));
     }
 
     @ParameterizedTest

@@ -16,6 +16,7 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.iceberg.Refusals;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -101,17 +102,18 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     private Response setRetention(Request request) {
         Fields body = new Fields(request.json()).allowing(LIMITS);
         String name = request.path("tenant");
-        if (LIMITS.stream().anyMatch(body::has)) {
-            tenants.setRetention(
-                    name,
-                    Retention.newBuilder()
-                            .setMaxAgeMs(body.optionalCount(MAX_AGE).orElse(UNCHANGED))
-                            .setMinSnapshots(body.optionalCount(MIN_SNAPSHOTS).orElse(UNCHANGED))
-                            .setMaxSnapshots(body.optionalCount(MAX_SNAPSHOTS).orElse(UNCHANGED))
-                            .build(),
-                    request.requestKey());
+        if (LIMITS.stream().noneMatch(body::has)) {
+            return described(tenants.retention(name));
         }
-        return described(tenants.retention(name));
+        tenants.setRetention(
+                name,
+                Retention.newBuilder()
+                        .setMaxAgeMs(body.optionalCount(MAX_AGE).orElse(UNCHANGED))
+                        .setMinSnapshots(body.optionalCount(MIN_SNAPSHOTS).orElse(UNCHANGED))
+                        .setMaxSnapshots(body.optionalCount(MAX_SNAPSHOTS).orElse(UNCHANGED))
+                        .build(),
+                request.requestKey());
+        return described(Refusals.afterChange(() -> tenants.retention(name)));
     }
 
     private static Response described(Retention retention) {
