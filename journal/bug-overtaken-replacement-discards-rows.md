@@ -37,6 +37,9 @@ A cookie for every load would be overwritten by the client's later loads, and a 
 The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, if an hour passes, or if the same client meanwhile asks for a view of that name or of one that shares its cookie.
 The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history. `EmptyReplacementIT#isRefusedThoughItsCookieIsLost` shows it, and is expected to fail.
 
+An independent tester (a model), on the fixes, found that the cookie can also be wrong. If another thread of the client loads the table while the replacement's load is under way, both replies set the cookie, and the
+later one wins. With a proxy that held a `SELECT`'s load back, Spark's `REPLACE TABLE` discarded a post that it had not loaded, in both of two runs. Without a proxy, that happened in none of 276 tries. This case has no test of its own.
+
 `EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send up to 1 KB of cookies.
 
 ## The cost

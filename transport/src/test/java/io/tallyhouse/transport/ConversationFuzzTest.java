@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,6 +132,25 @@ class ConversationFuzzTest {
 
                 assertThat(talk.heard).as("seed %d", seed).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void aMessageWhoseLengthWasRaisedEndsTheConnection() throws Exception {
+        try (Conversation talk = new Conversation(SECRET)) {
+            IntStream.range(0, HANDSHAKE_STEPS).forEach(step -> talk.step(step, UnaryOperator.identity()));
+
+            talk.step(HANDSHAKE_STEPS, bytes -> {
+                bytes[0] ^= 1;
+                return bytes;
+            });
+
+            assertThat(talk.heard).isEmpty();
+            KnownBug.stillFails(
+                    "the connection is open",
+                    () -> assertThat(talk.acceptor.isOpen())
+                            .as("the connection is open")
+                            .isFalse());
         }
     }
 
