@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog;
 
+import io.tallyhouse.catalog.queries.LedgerDoubt;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -16,8 +17,11 @@ import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
 
 /** A catalog shard: hands each request to the machine of its {@link ShardSection}. */
-public record ShardMachine(StateMachine tables, StateMachine home) implements StateMachine {
-    private static final StateMachine QUERIES = new QueryMachine();
+public record ShardMachine(StateMachine tables, StateMachine home, StateMachine queries) implements StateMachine {
+    /** On a disk that is known to be no backup. */
+    public ShardMachine(StateMachine tables, StateMachine home) {
+        this(tables, home, new QueryMachine(new LedgerDoubt(false)));
+    }
 
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
@@ -37,6 +41,7 @@ public record ShardMachine(StateMachine tables, StateMachine home) implements St
     public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
         tables.rebuilt(gap, position, rows);
         home.rebuilt(gap, position, rows);
+        queries.rebuilt(gap, position, rows);
     }
 
     /** Not a final refusal, since the command may have been a later step of a request that has begun. */
@@ -61,7 +66,7 @@ public record ShardMachine(StateMachine tables, StateMachine home) implements St
         return switch (ShardSection.of(request)) {
             case TABLES -> tables;
             case HOME -> home;
-            case QUERIES -> QUERIES;
+            case QUERIES -> queries;
         };
     }
 }

@@ -1,5 +1,7 @@
 package io.tallyhouse.node;
 
+import io.tallyhouse.catalog.queries.QueryMachine;
+import io.tallyhouse.catalog.queries.LedgerDoubt;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
@@ -123,14 +125,16 @@ final class Node implements AutoCloseable {
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
+        LedgerDoubt doubt = own(new LedgerDoubt(!replication.diskWasProvenCurrent()));
         ClusterService cluster = own(ClusterService.start(
                 new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),
                 transport,
                 replication.groups(),
                 replication.replicas(),
-                _ -> new ShardMachine(new TableMachine(), new HomeMachine()),
+                _ -> new ShardMachine(new TableMachine(), new HomeMachine(), new QueryMachine(doubt)),
                 settings));
+        doubt.settleInBackground(new QueryLedger(replication.groups()));
         cluster.watch(map -> {
             if (cluster.wasRemoved(id)) {
                 removed.countDown();

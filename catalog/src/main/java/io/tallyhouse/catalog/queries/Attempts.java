@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Job;
@@ -50,8 +51,12 @@ final class Attempts {
         return reply;
     }
 
-    static void save(QueryCommand.Save save, QueryEdits edits) {
+    static QueryReply.Builder save(QueryCommand.Save save, QueryEdits edits) {
         Query query = held(save.getId(), save.getAttempt(), edits);
+        if (query.getMayHaveEnded() && save.getCommitting()) {
+            edits.put(QueryStates.ended(query, Query.State.FAILED, edits.now()));
+            return QueryReply.newBuilder().setRefusal(QueryStates.problem(notHeld()));
+        }
         Job job = edits.read().job(save.getId());
         if (save.getNumber() > job.getSaves()) {
             edits.putJob(
@@ -62,6 +67,7 @@ final class Attempts {
                             .build());
             edits.put(query.toBuilder().setCommitting(save.getCommitting()));
         }
+        return QueryReply.newBuilder();
     }
 
     static void end(QueryCommand.End end, QueryEdits edits) {
@@ -132,8 +138,12 @@ final class Attempts {
     private static Query held(QueryId id, int attempt, QueryEdits edits) {
         Query query = edits.read().require(id);
         if (!QueryStates.isHeld(query, attempt)) {
-            throw Failure.CONFLICT.because("the query has ended, or passed to another worker");
+            throw notHeld();
         }
         return query;
+    }
+
+    private static RequestException notHeld() {
+        return Failure.CONFLICT.because("the query has ended, or passed to another worker");
     }
 }

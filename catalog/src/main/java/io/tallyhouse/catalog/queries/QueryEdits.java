@@ -16,7 +16,7 @@ record QueryEdits(WritableRows rows, LogPosition now) {
     }
 
     Query put(Query.Builder changed) {
-        Query query = changed.build();
+        Query query = Rollbacks.judged(changed).build();
         replace(query.getId(), Optional.of(query));
         return query;
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
@@ -15,6 +16,13 @@ import java.util.function.Supplier;
 
 /** The queries' section of a shard. A command refuses by throwing, which it must do before its first write. */
 public final class QueryMachine implements StateMachine {
+    /** It differs between replicas, so no command may read it. */
+    private final LedgerDoubt doubt;
+
+    public QueryMachine(LedgerDoubt doubt) {
+        this.doubt = doubt;
+    }
+
     @Override
     public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
         QueryCommand command = QueryRows.parse(QueryCommand.parser(), encoded.toByteArray());
@@ -27,6 +35,11 @@ public final class QueryMachine implements StateMachine {
         return reply(() -> answer(question, new QueryRows(rows, position)));
     }
 
+    @Override
+    public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+        Rollbacks.distrustOpenQueries(new QueryEdits(rows, position));
+    }
+
     private static QueryReply.Builder run(QueryCommand command, QueryEdits edits) {
         QueryReply.Builder reply = QueryReply.newBuilder();
         switch (command.getActionCase()) {
@@ -37,13 +50,14 @@ public final class QueryMachine implements StateMachine {
                         Attempts.beat(command.getBeat(), edits),
                         command.getBeat().getRoom(),
                         edits.read());
-            case SAVE -> Attempts.save(command.getSave(), edits);
+            case SAVE -> reply = Attempts.save(command.getSave(), edits);
             case END -> {
                 Attempts.end(command.getEnd(), edits);
                 withDue(reply, Room.FOR_ANYONE, edits.read());
             }
             case CLAIM_TIDYING -> reply = Tidyings.claim(command.getClaimTidying(), edits);
             case ERASE_TENANT -> reply.setMore(Tidyings.eraseTenant(command.getEraseTenant(), edits));
+            case NOTE_DOUBT -> Rollbacks.note(command.getNoteDoubt(), edits);
             case TIDIED -> Tidyings.done(command.getTidied(), edits);
             // A replica that is too old for a command must halt, not go on without it.
             case ACTION_NOT_SET -> throw new IllegalStateException("unknown command for a query");
@@ -51,12 +65,16 @@ public final class QueryMachine implements StateMachine {
         return reply;
     }
 
-    private static QueryReply.Builder answer(QueryQuestion question, QueryRows rows) {
+    private QueryReply.Builder answer(QueryQuestion question, QueryRows rows) {
         QueryReply.Builder reply = QueryReply.newBuilder();
         return switch (question.getQuestionCase()) {
             case FIND -> reply.addRecords(rows.forUser(rows.require(question.getFind())));
             case LIST -> reply.addAllRecords(rows.list(question.getList()));
             case DUE -> withDue(reply, question.getDue(), rows);
+            case DOUBT -> {
+                long id = doubt.id();
+                yield reply.setDoubt(Rollbacks.isNoted(id, rows.rows()) ? 0 : id);
+            }
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown question about queries");
         };
     }

@@ -73,6 +73,10 @@ record QueryRows(Rows rows, LogPosition now) {
         return take(Kind.QUERY.of(tenant), Kind.QUERY.of(tenant + 1L), limit, Query.parser());
     }
 
+    List<Query> open() {
+        return indexed(Kind.OPEN.start(), Kind.OPEN.end(), Integer.MAX_VALUE);
+    }
+
     List<Query> due(Kind kind, int limit) {
         return indexed(kind.start(), kind.of(now.logTimeMs() + 1), limit);
     }

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.StateMachine;
+import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -36,8 +40,9 @@ class QueryLedgerTest {
     private static final Duration RESULT = Duration.ofMinutes(10);
     private static final Duration KEY = Duration.ofHours(1);
 
+    private final AtomicReference<QueryMachine> leader = new AtomicReference<>(new QueryMachine(new LedgerDoubt(false)));
     private final MemoryGroups groups =
-            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
+            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine(), new UnderLeader()));
     private final QueryLedger ledger = new QueryLedger(groups);
 
     @Test
@@ -159,6 +164,104 @@ class QueryLedgerTest {
         assertThatThrownBy(() -> submit(ledger, 1, key)).hasMessageContaining("too old");
     }
 
+    @Test
+    void aWriteThatLandedOrWasCancelledIsNotMadeAgainAfterARebuild() {
+        submit(1);
+        submit(1);
+        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        Query landed = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        ledger.save(save(landed, 1, true));
+        finish(landed);
+        ledger.cancel(take(Room.FOR_ANYONE).orElseThrow().getQuery().getId());
+
+        rebuild.run();
+
+        for (int each = 0; each < 2; each++) {
+            assertMayNotCommit(take(Room.FOR_ANYONE).orElseThrow().getQuery());
+        }
+        assertMayCommit(submit(1));
+    }
+
+    @Test
+    void afterARebuildAQueryMayReadOrResendButNeverSaysThatItChangedNothing() {
+        IntStream.range(0, 5).forEach(_ -> submit(1));
+        List<Query> held = IntStream.range(0, 5)
+                .mapToObj(_ -> take(Room.FOR_ANYONE).orElseThrow().getQuery())
+                .toList();
+        ledger.save(save(held.get(1), 1, true));
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        finish(held.get(0));
+        ledger.end(end(held.get(1)).setResult(Result.newBuilder().setRowsChanged(1)));
+        ledger.end(end(held.get(2)).setResult(Result.newBuilder().setRowsChanged(0)));
+        ledger.end(end(held.get(3)).setProblem(QueryStates.problem(Failure.ALREADY_EXISTS.because("it exists"))));
+        ledger.cancel(held.get(4).getId());
+
+        assertThat(held.subList(0, 2)).allMatch(query -> state(query.getId()) == Query.State.FINISHED);
+        held.subList(2, 5).forEach(this::assertUnknown);
+    }
+
+    @Test
+    void norIsAWriteMadeAgainUnderALeaderThatMayBeFromABackup() {
+        submit(1);
+        Query open = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+
+        leader.set(new QueryMachine(new LedgerDoubt(true)));
+
+        assertMayNotCommit(open);
+        assertMayCommit(submit(1));
+    }
+
+    @Test
+    void aNodeThatRebootsAloneSparesOpenWritesWhenItComesToLead() throws InterruptedException {
+        QueryId open = submit(1);
+        LedgerDoubt doubt = new LedgerDoubt(true);
+
+        doubt.settleInBackground(ledger).join();
+        leader.set(new QueryMachine(doubt));
+
+        assertMayCommit(open);
+    }
+
+    private void assertMayCommit(QueryId id) {
+        Query held = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        ledger.save(save(held, 1, true));
+        finish(held);
+        assertThat(state(id)).isEqualTo(Query.State.FINISHED);
+    }
+
+    private void assertMayNotCommit(Query held) {
+        assertThatThrownBy(() -> ledger.save(save(held, 1, true))).hasMessageContaining("has ended");
+        assertUnknown(held);
+    }
+
+    private void assertUnknown(Query query) {
+        assertThat(state(query.getId())).isEqualTo(Query.State.FAILED);
+        assertThat(ledger.find(query.getId()).getQuery().getProblem().getFailure()).isEqualTo("UNKNOWN");
+    }
+
+    private static QueryCommand.End.Builder end(Query held) {
+        return QueryCommand.End.newBuilder().setId(held.getId()).setAttempt(held.getAttempt());
+    }
+
+    /** The same rows, under whichever node leads. */
+    private final class UnderLeader implements StateMachine {
+        @Override
+        public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+            return leader.get().apply(command, position, rows);
+        }
+
+        @Override
+        public ByteString query(ByteString query, LogPosition position, Rows rows) {
+            return leader.get().query(query, position, rows);
+        }
+
+        @Override
+        public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+            leader.get().rebuilt(gap, position, rows);
+        }
+    }
+
     private List<String> storedValues() {
         List<String> values = new ArrayList<>();
         try (Rows.Cursor cursor = groups.rows(QueryLedger.SHARD).scan(new byte[0], new byte[] {1})) {
@@ -218,10 +321,7 @@ class QueryLedgerTest {
     }
 
     private void finish(Query held) {
-        ledger.end(QueryCommand.End.newBuilder()
-                .setId(held.getId())
-                .setAttempt(held.getAttempt())
-                .setResult(Result.getDefaultInstance()));
+        ledger.end(end(held).setResult(Result.getDefaultInstance()));
     }
 
     private Query.State state(QueryId id) {
