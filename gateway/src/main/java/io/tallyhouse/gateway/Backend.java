@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway;
 
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.home.AuditLog;
 import io.tallyhouse.catalog.home.Home;
@@ -31,11 +32,15 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
         });
     }
 
-    /** As {@link #onTable}, but a {@code table-uuid} needs no look-up, so a resend finds its answer even after a rename. */
-    public <T> T onPostedTable(Request request, Function<TableRef, T> call) {
+    /**
+     * As {@link #onTable}, but a {@code table-uuid} needs no look-up, so a resend finds its answer even after a rename.
+     *
+     * @param binding the key under which the name keeps a refusal of the post; see {@link Names#postTo}
+     */
+    public <T> T onPostedTable(Request request, Optional<RequestKey> binding, Function<TableRef, T> call) {
         Optional<String> uuid = request.query("table-uuid");
         if (uuid.isEmpty()) {
-            return onTable(request, call);
+            return binding.isEmpty() ? onTable(request, call) : home.names().postTo(request.tenant(), request.tableName(), binding.get(), call);
         }
         TableName name = request.tableName();
         return call.apply(new TableRef(

@@ -3,6 +3,8 @@ package io.tallyhouse.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.FormatMethod;
@@ -285,6 +287,65 @@ class ResendsIT {
                             .statusCode())
                     .isEqualTo(410);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?create=true&partition-by=none"})
+    void aRefusedPostDoesNotLandInTheNextTableOfItsNameButAReplayedOneDoes(String query) throws Exception {
+        createWithId("t", "int");
+        Keyed landed = post(TABLES + "/t/events" + query, "{'id':1}");
+        Keyed refused = post(TABLES + "/t/events" + query, "{'id':5000000000}");
+        landed.answer();
+        assertThat(refused.send().statusCode()).isEqualTo(400);
+
+        tenant.dropTable(NAME);
+        createWithId("t", "long");
+
+        assertThat(landed.answer().get("snapshot-id").asLong()).isOne();
+        assertRefusedAgain(refused, 400);
+        Keyed again = post(TABLES + "/t/events" + query, "{'id':5000000000}");
+        assertThat(again.answer().get("snapshot-id").asLong()).isEqualTo(2);
+    }
+
+    @Test
+    void norInATableThatHasTheNameAgain() throws Exception {
+        TableIdentifier away = TableIdentifier.of("app", "away");
+        createWithId("t", "long");
+        post(TABLES + "/t/events", "{'id':1}").answer();
+        tenant.renameTable(NAME, away);
+        createWithId("t", "int");
+        Keyed refused = post(TABLES + "/t/events", "{'id':5000000000}");
+        assertThat(refused.send().statusCode()).isEqualTo(400);
+
+        tenant.dropTable(NAME);
+        tenant.renameTable(away, NAME);
+
+        assertRefusedAgain(refused, 400);
+    }
+
+    @Test
+    void aCreatingPostThatFoundNoNamespaceDoesNotLandOnceThereIsOne() throws Exception {
+        Keyed refused = post("/namespaces/later/tables/t/events?create=true&partition-by=none", "{'id':1}");
+        assertThat(refused.send().statusCode()).isEqualTo(404);
+
+        post("/namespaces", "{'namespace':['later']}").answer();
+
+        assertRefusedAgain(refused, 404);
+    }
+
+    private void createWithId(String name, String type) throws Exception {
+        post(
+                        TABLES,
+                        "{'name':'%s','schema':{'type':'struct','fields':[{'id':1,'name':'id','type':'%s','required':false}]}}",
+                        name,
+                        type)
+                .answer();
+    }
+
+    private static void assertRefusedAgain(Keyed request, int status) throws Exception {
+        HttpResponse<String> late = request.send();
+        assertThat(late.statusCode()).as(late.body()).isEqualTo(status);
+        assertThat(late.body()).contains("use a new key");
     }
 
     private Keyed setOwner(Table table, String owner) {

@@ -146,6 +146,7 @@ public final class HomeMachine implements StateMachine {
             case NAMES -> NameRows.list(tenant, query.getNames(), rows);
             case STEADY_NAMES -> RenameRows.list(tenant, query.getSteadyNames(), position, rows);
             case WAS_DROPPED -> NameRows.wasDropped(tenant, query.getWasDropped(), rows);
+            case REFUSED_POST -> RefusedPostRows.find(tenant, query.getRefusedPost(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
             case CHORES_DUE -> ChoreRows.anyDue(position, rows);

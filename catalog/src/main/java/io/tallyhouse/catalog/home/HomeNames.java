@@ -32,6 +32,7 @@ final class HomeNames implements Names {
     private final NameChanges changes;
     private final Supplier<List<Integer>> clusterShards;
     private final NameCache cache;
+    private final PostsByName posts;
     private final IntToLongFunction maxTables;
 
     HomeNames(Settler settler, Supplier<List<Integer>> clusterShards, NameCache cache, IntToLongFunction maxTables) {
@@ -42,6 +43,7 @@ final class HomeNames implements Names {
         this.changes = new NameChanges(shards, lifecycle, settler);
         this.clusterShards = clusterShards;
         this.cache = cache;
+        this.posts = new PostsByName(settler);
     }
 
     @Override
@@ -59,6 +61,11 @@ final class HomeNames implements Names {
     @Override
     public <T> T onTable(Tenant tenant, Kind kind, TableName name, Function<TableRef, T> call) {
         return cache.onTable(tenant, kind, name, () -> find(tenant, kind, name), call);
+    }
+
+    @Override
+    public <T> T postTo(Tenant tenant, TableName name, RequestKey key, Function<TableRef, T> call) {
+        return onTable(tenant, Kind.TABLE, name, table -> posts.post(tenant, table, name, key, call));
     }
 
     @Override

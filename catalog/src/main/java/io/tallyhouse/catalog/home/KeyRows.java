@@ -46,6 +46,15 @@ final class KeyRows {
         return reply;
     }
 
+    /** Records the refusal that a binding brings. */
+    static void rememberRefusal(HomeCommand command, LogPosition position, WritableRows rows) {
+        HomeReply refusal = HomeReply.newBuilder()
+                .setFailure(command.getBind().getFailure())
+                .setMessage(command.getBind().getMessage())
+                .build();
+        remember(command, refusal, position, rows);
+    }
+
     static void start(NameChange change, WritableRows rows) {
         if (change.hasKey()) {
             put(change.getTenant(), change.getKey(), NameRows.blockedBy(change), rows);

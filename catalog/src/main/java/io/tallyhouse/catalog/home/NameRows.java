@@ -120,6 +120,9 @@ final class NameRows {
         NameBinding binding = command.getBind();
         AccountRows.requireLive(command.getTenant(), rows);
         Optional<NameRow> holder = get(command.getTenant(), false, binding.getName(), rows);
+        if (binding.hasRefusedBy()) {
+            return RefusedPostRows.keep(command, holder, position, rows);
+        }
         if (holder.isPresent()) {
             HomeReply reply = holder.get().hasPending()
                     ? blockedBy(holder.get().getPending())
@@ -127,11 +130,7 @@ final class NameRows {
             return KeyRows.remember(command, reply, position, rows);
         }
         if (!binding.getFailure().isEmpty()) {
-            HomeReply refusal = HomeReply.newBuilder()
-                    .setFailure(binding.getFailure())
-                    .setMessage(binding.getMessage())
-                    .build();
-            KeyRows.remember(command, refusal, position, rows);
+            KeyRows.rememberRefusal(command, position, rows);
         }
         return HomeReply.getDefaultInstance();
     }

@@ -38,6 +38,13 @@ public interface Names {
      */
     <T> T onTable(Tenant tenant, Kind kind, TableName name, Function<TableRef, T> call);
 
+    /**
+     * As {@link #onTable}, for a keyed post. One that a table has refused is refused by every later table of the name.
+     *
+     * @param key tells this post from every other of the tenant's
+     */
+    <T> T postTo(Tenant tenant, TableName name, RequestKey key, Function<TableRef, T> call);
+
     /** @param definition gets the new id, from which the location follows */
     TableId create(
             Tenant tenant,

@@ -57,7 +57,7 @@ final class ShardClient {
                 ? byId
                 : byId.toBuilder()
                         .setName(table.name())
-                        .setByName(table.byName())
+                        .setByName(table.byName()).setNameVersion(table.nameVersion())
                         .build();
     }
 

@@ -35,9 +35,9 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Optional<Receipt> receipt;
             if (binding.isEmpty()) {
-                receipt = append().or(() -> create(binding));
+                receipt = append(binding).or(() -> create(binding));
             } else if (hasMetTable(binding.get())) {
-                return append().orElseThrow(() -> takenByView().orElseGet(this::tableIsGone));
+                return append(binding).orElseThrow(() -> takenByView().orElseGet(this::tableIsGone));
             } else {
                 receipt = create(binding);
             }
@@ -58,8 +58,8 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
                 .orElse(true);
     }
 
-    private Optional<Receipt> append() {
-        return unless(Failure.NO_SUCH_TABLE, () -> backend.onTable(request, table -> sink.append(table, post)));
+    private Optional<Receipt> append(Optional<RequestKey> binding) {
+        return unless(Failure.NO_SUCH_TABLE, () -> backend.onPostedTable(request, binding, table -> sink.append(table, post)));
     }
 
     /** The events land first and the name second, so a post that fails leaves no table. Empty if the name is taken. */
@@ -75,7 +75,8 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
         } catch (RequestException refusal) {
             if (refusal.failure() != Failure.ALREADY_EXISTS) {
                 // A table that is made later might take what was refused now.
-                RequestKey key = binding.filter(_ -> refusal.failure().isKept()).orElseThrow(() -> refusal);
+                boolean isFinal = refusal.failure().isKept() || refusal.failure() == Failure.NO_SUCH_NAMESPACE;
+                RequestKey key = binding.filter(_ -> isFinal).orElseThrow(() -> refusal);
                 unless(
                         Failure.ALREADY_EXISTS,
                         () -> names().bindOrRefuse(request.tenant(), request.tableName(), key, refusal));

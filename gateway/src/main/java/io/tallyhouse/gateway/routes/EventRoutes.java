@@ -42,7 +42,7 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
                 request.requestKey(() -> options.fingerprint(request.body())));
         Receipt receipt;
         if (request.query("table-uuid").isPresent()) {
-            receipt = backend.onPostedTable(request, table -> sink.append(table, post));
+            receipt = append(request, post);
         } else if (request.query("create").orElse("").equals("true")) {
             receipt = new CreatingPost(backend, sink, keyLifetime, request, post).land();
         } else {
@@ -52,9 +52,14 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
                 Json.object().put("snapshot-id", receipt.snapshotId()).put("rows", receipt.rows()));
     }
 
+    private Receipt append(Request request, EventPost post) {
+        return backend.onPostedTable(
+                request, post.key().map(key -> BindingKeys.of(request, key, "append")), table -> sink.append(table, post));
+    }
+
     private Receipt appendByName(Request request, EventPost post) {
         try {
-            return backend.onTable(request, table -> sink.append(table, post));
+            return append(request, post);
         } catch (RequestException refusal) {
             throw refusal.failure() == Failure.NO_SUCH_TABLE
                     ? Failure.NO_SUCH_TABLE.because(refusal.getMessage() + "; create=true makes it from these events")

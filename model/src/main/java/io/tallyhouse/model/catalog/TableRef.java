@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param byName the request means whichever table has the name, and the id is only a guess. Otherwise a resend gets its
  *     first answer from this table even if the name has gone
+ * @param nameVersion unless it is zero, the call also fails if the table has been renamed since it had this one
  */
-public record TableRef(TableId id, @Nullable TableName name, boolean byName) {
+public record TableRef(TableId id, @Nullable TableName name, boolean byName, long nameVersion) {
+    public TableRef(TableId id, @Nullable TableName name, boolean byName) {
+        this(id, name, byName, 0);
+    }
+
     public TableRef(TableId id, @Nullable TableName name) {
         this(id, name, false);
     }
@@ -24,6 +29,10 @@ public record TableRef(TableId id, @Nullable TableName name, boolean byName) {
                 .filter(meant -> meant.tenant() == id.tenant())
                 .map(TableRef::byId)
                 .orElse(this);
+    }
+
+    public TableRef atNameVersion(long version) {
+        return new TableRef(id, name, byName, version);
     }
 
     public static TableRef byId(TableId id) {

@@ -75,7 +75,7 @@ class TableView {
         if (target.hasName()
                 && (tenant.getDeleted()
                         || head().getState() != TableState.LIVE
-                        || !head().getName().equals(target.getName()))) {
+                        || (target.getNameVersion() != 0 && target.getNameVersion() != head().getNameVersion()) || !head().getName().equals(target.getName()))) {
             throw noSuchTable(target);
         }
     }
