@@ -2,6 +2,9 @@ package io.tallyhouse.gateway.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Failure;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -40,6 +43,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 /** One page of a snapshot's files, with the schema and specs that it takes to read them. */
 public record FileListing(Tables tables, Paging paging) {
     private static final int MAX_PAGE_FILES = 10_000;
+    private static final int MAX_TRIES_AT_HEAD = 5;
 
     /**
      * @param listing tells this listing's page tokens from another's
@@ -60,14 +64,33 @@ public record FileListing(Tables tables, Paging paging) {
         } else {
             snapshot.get().ifPresent(scan::setSnapshotId);
         }
+        return scan.hasSnapshotId() ? read(request, scope, table, scan) : readHead(request, scope, table, scan);
+    }
+
+    /** The caller named no snapshot, so it must not hear that one has expired while the table's columns changed. */
+    private Response readHead(Request request, String scope, TableRef table, FileScan.Builder scan) {
+        for (int tries = 0; tries < MAX_TRIES_AT_HEAD; tries++) {
+            try {
+                return read(request, scope, table, scan.clone());
+            } catch (RequestException failure) {
+                if (failure.failure() != Failure.EXPIRED) {
+                    throw failure;
+                }
+            }
+        }
+        throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
+    }
+
+    private Response read(Request request, String scope, TableRef table, FileScan.Builder scan) {
+        boolean atHead = !scan.hasSnapshotId();
         boolean choosesSchema = !scan.getFilterJson().isEmpty() && !scan.hasFilterSchemaId();
         if (choosesSchema) {
-            long snapshotId = scan.hasSnapshotId() ? scan.getSnapshotId() : Long.MAX_VALUE;
-            scan.setFilterSchemaId(layoutOf(table, snapshotId).schema().schemaId());
+            long snapshotId = atHead ? Long.MAX_VALUE : scan.getSnapshotId();
+            scan.setFilterSchemaId(layoutOf(table, snapshotId, atHead).schema().schemaId());
         }
         EncodedFilePage page = tables.encodedFiles(table, scan.build());
         // Read after the files, so that it knows the spec of each.
-        TableLayout layout = layoutOf(TableRef.byId(table.id()), page.getSnapshotId());
+        TableLayout layout = layoutOf(TableRef.byId(table.id()), page.getSnapshotId(), atHead);
         if (choosesSchema && layout.schema().schemaId() != scan.getFilterSchemaId()) {
             // The caller reads the filter by the reply's schema, which is not the one that chose these files.
             scan.setSnapshotId(page.getSnapshotId())
@@ -97,10 +120,12 @@ public record FileListing(Tables tables, Paging paging) {
         return scan;
     }
 
-    private TableLayout layoutOf(TableRef table, long snapshotId) {
+    /** @param wasHead just now, so the definition notes any replacement since, and the snapshot may have expired */
+    private TableLayout layoutOf(TableRef table, long snapshotId, boolean wasHead) {
         Head head = tables.head(table);
         TableLayout now = tables.layout(table.id(), head.getDefinitionVersion());
-        return Redefinitions.cameAfter(tables, table.id(), now, snapshotId, head.getSnapshotId())
+        boolean isReplaced = wasHead ? Definitions.isFromBeforeRedefinition(now.definition(), snapshotId) : Redefinitions.cameAfter(tables, table.id(), now, snapshotId, head.getSnapshotId());
+        return isReplaced
                 ? asItWas(table.id(), now, snapshotId)
                 : now;
     }

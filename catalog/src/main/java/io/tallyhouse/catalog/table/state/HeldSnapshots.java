@@ -50,8 +50,16 @@ final class HeldSnapshots {
         } else {
             table.delete(key(table, snapshotId));
             table.row.setHeldSnapshots(table.row.getHeldSnapshots() - 1);
+            held.getRequestKeysList().forEach(key -> RequestKeys.forget(table, key));
             Garbage.reconsider(table, snapshotId);
         }
+    }
+
+    /** They are forgotten when the last pin or tag goes. */
+    static void keepKeys(TableEdit table, HeldRow held, List<String> requestKeys) {
+        table.put(
+                key(table, held.getSnapshot().getId()),
+                held.toBuilder().addAllRequestKeys(requestKeys).build());
     }
 
     private static Key key(TableView table, long snapshotId) {

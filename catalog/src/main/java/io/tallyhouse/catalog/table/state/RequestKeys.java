@@ -2,6 +2,8 @@ package io.tallyhouse.catalog.table.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallyhouse.catalog.table.proto.HeldRow;
+import java.util.ArrayList;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.table.proto.Refusal;
@@ -104,10 +106,20 @@ final class RequestKeys {
         }
     }
 
-    /** For a snapshot whose row is about to go. */
+    /** For a snapshot whose row is about to go. If a pin or tag keeps the snapshot, it keeps the keys too. */
     static void forgetWith(TableEdit table, SnapshotRow snapshot) {
-        snapshot.getRequestKeysList().forEach(key -> forget(table, key));
         RequestKey ordered = snapshot.getOrderedKey();
+        HeldRow held = Upgrades.isNewCommand(table) ? HeldSnapshots.find(table, snapshot.getSnapshot().getId()) : null;
+        if (held != null) {
+            List<String> keys = new ArrayList<>(snapshot.getRequestKeysList());
+            if (snapshot.hasOrderedKey()) {
+                store(table, ordered, snapshot.getSnapshot().getId());
+                keys.add(ordered.getKey());
+            }
+            HeldSnapshots.keepKeys(table, held, keys);
+            return;
+        }
+        snapshot.getRequestKeysList().forEach(key -> forget(table, key));
         long waitMs = snapshot.hasOrderedKey() ? untilRefusedMs(table, ordered.getKey()) : 0;
         if (waitMs > 0) {
             store(table, ordered, snapshot.getSnapshot().getId());

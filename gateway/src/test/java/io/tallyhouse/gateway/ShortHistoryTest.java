@@ -1,0 +1,68 @@
+package io.tallyhouse.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.TableRef;
+import java.util.function.Supplier;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table that keeps one snapshot. */
+class ShortHistoryTest extends GatewayTestBase {
+    private final TestTable brief = acme.table(
+            "brief",
+            new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())),
+            PartitionSpec.unpartitioned(),
+            Map.of("history.expire.max-snapshots-to-keep", "1"));
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/files", "/files?filter=true", "/statistics"})
+    void theHeadIsReadThoughACommitFollowsEveryCallToItsShard(String route) {
+        brief.append("a");
+        AtomicBoolean committing = new AtomicBoolean();
+        gateway.use((_, delivery) -> delivery.get().thenApply(reply -> {
+            if (committing.compareAndSet(false, true)) {
+                gateway.backend().catalog().commits().commit(TableRef.byId(brief.id()), Commit.newBuilder().addSnapshots(SnapshotDraft.getDefaultInstance()).build());
+                committing.set(false);
+            }
+            return reply;
+        }));
+
+        assertThat(acme.caller.get(brief.path() + route).ok().get("snapshot-id").asLong())
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitsKeyLastsAsLongAsATagKeepsItsSnapshot(boolean isDated) {
+        String key = isDated ? new UUID(gateway.groups().clock().millis() << 16 | 0x7000, 1).toString() : "k";
+        String body = brief.body("append", "", "");
+        Supplier<Reply> commit = () -> signedIn().keyed(key).post(brief.path() + "/commits", body);
+        commit.get().ok();
+        acme.caller.send("PUT", brief.path() + "/tags/good", "").ok();
+        brief.append("b");
+
+        gateway.advance(Duration.ofHours(3));
+        assertThat(commit.get().snapshotId()).isOne();
+
+        signedIn().delete(brief.path() + "/tags/good").ok();
+        if (isDated) {
+            commit.get().refused(410, "too old");
+        } else {
+            assertThat(commit.get().snapshotId()).isEqualTo(3);
+        }
+    }
+
+    private Caller signedIn() {
+        return gateway.anonymous().bearing(acme.signIn().ok().required("access_token").asText());
+    }
+}
