@@ -5,6 +5,7 @@ import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -174,5 +175,15 @@ class SqlCornersIT extends SqlTest {
 
         assertSameAsPlain("SELECT n, unnest(docs)::TEXT, docs::JSON[]::TEXT FROM t");
         assertSameAsPlain("SELECT unnest((%1$s)::JSON[])::TEXT, (%1$s)::JSON[]::TEXT".formatted(value));
+    }
+
+    @Test
+    void aReplacedTableTakesALargeInsertIntoARequiredList() {
+        run("CREATE TABLE t AS SELECT 'a' AS id");
+        run("CREATE OR REPLACE TABLE t (id BIGINT, tags TEXT[] NOT NULL)");
+
+        KnownBug.stillFails("too large to be searched for nulls", () -> run("""
+                INSERT INTO t SELECT range, CASE WHEN range = 5 THEN [] ELSE [range || repeat('x', 700)] END
+                FROM range(120000)"""));
     }
 }

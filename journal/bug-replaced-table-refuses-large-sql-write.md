@@ -1,0 +1,13 @@
+# A replaced table refuses a large write by SQL
+
+**Found by** an independent tester (a model), on the fixes.
+
+**How it showed.** A table was replaced with `(id BIGINT, tags VARCHAR[] NOT NULL)`. An `INSERT` of 120,000 rows of 700 bytes, one of them with an empty list, then failed with
+"too large to be searched for nulls; write smaller files". The same statement landed in a table that had never been replaced. SQL's user cannot choose the size of its pages.
+
+**Cause.** The [search for nulls](bug-file-of-a-former-type.md) also runs on SQL's own files. DuckDB stores every column as optional, and counts an empty list as a null, so
+`RequiredValues` must read the column. It refuses a page of over 64 MiB, and DuckDB writes larger ones.
+
+**Fix.** None yet.
+
+**Test.** `SqlCornersIT#aReplacedTableTakesALargeInsertIntoARequiredList`, which is expected to fail.
