@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
@@ -74,6 +75,17 @@ class ShownHistoryTest {
         lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
 
         assertThat(SnapshotUtil.currentAncestorIds(lake.engine(table))).containsExactly(4L, 3L, 2L, 1L);
+    }
+
+    @Test
+    void aDeleteOfAFileWithItsDeletesIsShownAsADelete() {
+        DataFile file = lake.append(table, 0);
+        lake.append(table, 1);
+        DeleteFile deletes = deleteFrom(file);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file, deletes));
+
+        String shown = lake.engine(table).currentSnapshot().operation();
+        KnownBug.stillFails("overwrite", () -> assertThat(shown).isEqualTo("delete"));
     }
 
     @Test
