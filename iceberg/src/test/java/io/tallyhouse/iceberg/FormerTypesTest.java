@@ -1,10 +1,13 @@
 package io.tallyhouse.iceberg;
 
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
+import static org.apache.parquet.schema.Types.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -276,6 +279,18 @@ class FormerTypesTest {
         append(country).commit();
     }
 
+    /** PyIceberg escapes an emoji as one character, and Iceberg's Java library as two. */
+    @Test
+    void aNameAsPyIcebergEscapesItStillLandsAfterARebuild() throws IOException {
+        create(new Schema(NestedField.optional(1, "👍", Types.IntegerType.get())));
+        MessageType escaped = new MessageType("t", optional(INT32).id(1).named("_x1F44D"));
+        append(file(escaped)).commit();
+        lake.memory.groups().saveForRebuild(1).run();
+        AppendFiles next = append(file(escaped));
+
+        KnownBug.stillFails("which the table has not had since the catalog was rebuilt", next::commit);
+    }
+
     @Test
     void aStoredFileWithIdsOnSomeColumnsIsStillReadByName() {
         StoredColumn inner = new StoredColumn("a", null, "INT32", List.of(), 2);
@@ -375,9 +390,13 @@ class FormerTypesTest {
                                 new MetadataUpdate.SetDefaultSortOrder(0)));
     }
 
-    /** It is only a footer. */
     private DataFile file(Schema schema) throws IOException {
-        FileMetaData columns = new FileMetaData(ParquetSchemaUtil.convert(schema, "t"), Map.of(), "test");
+        return file(ParquetSchemaUtil.convert(schema, "t"));
+    }
+
+    /** It is only a footer. */
+    private DataFile file(MessageType schema) throws IOException {
+        FileMetaData columns = new FileMetaData(schema, Map.of(), "test");
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Util.writeFileMetaData(
                 new ParquetMetadataConverter().toParquetMetadata(1, new ParquetMetadata(columns, List.of())), bytes);
