@@ -33,12 +33,25 @@ public final class Pages {
     /** Without their statistics. */
     public static Iterable<FileEntry> changes(
             Tables tables, TableId table, ChangeScan.Direction direction, long afterSnapshot, long throughSnapshot) {
-        ChangeScan.Builder scan = ChangeScan.newBuilder()
+        return changes(
+                tables, table, scan(direction, afterSnapshot, throughSnapshot).setWithoutStatistics(true));
+    }
+
+    /** With their statistics. */
+    public static Iterable<FileEntry> additions(
+            Tables tables, TableId table, long afterSnapshot, long throughSnapshot) {
+        return changes(tables, table, scan(ChangeScan.Direction.ADDED, afterSnapshot, throughSnapshot));
+    }
+
+    private static ChangeScan.Builder scan(ChangeScan.Direction direction, long afterSnapshot, long throughSnapshot) {
+        return ChangeScan.newBuilder()
                 .setDirection(direction)
                 .setAfterSnapshot(afterSnapshot)
                 .setThroughSnapshot(throughSnapshot)
-                .setWithoutStatistics(true)
                 .setLimit(SIZE);
+    }
+
+    private static Iterable<FileEntry> changes(Tables tables, TableId table, ChangeScan.Builder scan) {
         return tokened(token -> tables.changes(table, scan.setPageToken(token).build()));
     }
 

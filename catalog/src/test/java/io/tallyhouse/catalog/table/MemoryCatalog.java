@@ -78,7 +78,7 @@ public final class MemoryCatalog {
     }
 
     /** Meanwhile, commands are as an earlier release logged them. */
-    <T> T byEarlierRules(Supplier<T> work) {
+    public <T> T byEarlierRules(Supplier<T> work) {
         earlierRules = true;
         try {
             return work.get();

@@ -109,6 +109,13 @@ public final class Derivation {
         return isDate() ? day : Math.multiplyExact(day, DAY_MICROS);
     }
 
+    public boolean isPeriod() {
+        return switch (kind) {
+            case YEAR, MONTH, DAY, HOUR -> true;
+            default -> false;
+        };
+    }
+
     public boolean isDate() {
         return source.typeId() == Type.TypeID.DATE;
     }

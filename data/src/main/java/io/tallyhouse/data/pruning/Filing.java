@@ -45,18 +45,11 @@ final class Filing {
         // Release 0.1.0 filed infinite times with the nulls.
         if (derivation.source().typeId() == Type.TypeID.TIMESTAMP) {
             this.inNull = List.of(Values.NULLS, Values.exactly(-Long.MAX_VALUE), Values.exactly(Long.MAX_VALUE));
-        } else if (isPeriod(derivation)) {
+        } else if (derivation.isPeriod()) {
             this.inNull = List.of(Values.NULLS, Values.exactly(-Integer.MAX_VALUE), Values.exactly(Integer.MAX_VALUE));
         } else {
             this.inNull = List.of(Values.NULLS);
         }
-    }
-
-    static boolean isPeriod(Derivation derivation) {
-        return switch (derivation.kind()) {
-            case YEAR, MONTH, DAY, HOUR -> true;
-            default -> false;
-        };
     }
 
     Derivation derivation() {
@@ -161,7 +154,7 @@ final class Filing {
     }
 
     private static List<Range<Long>> doubtful(Derivation derivation) {
-        if (isPeriod(derivation)) {
+        if (derivation.isPeriod()) {
             long days = TRUSTED_YEARS * 365;
             long limit = derivation.period(derivation.isDate() ? days : days * Derivation.DAY_MICROS);
             return List.of(Range.lessThan(-limit), Range.greaterThan(limit));

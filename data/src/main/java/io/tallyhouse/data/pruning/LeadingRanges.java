@@ -48,7 +48,7 @@ record LeadingRanges(ImmutableRangeSet<Position> ranges) {
         } else if (term == null
                 ? field.kind() != Derivation.Kind.BUCKET
                         && ORDERED.contains(field.source().typeId())
-                : filing.isTerm(test) || (Filing.isPeriod(field) && field.isSame(term))) {
+                : filing.isTerm(test) || (field.isPeriod() && field.isSame(term))) {
             Collection<Object> values = test.constants().stream()
                     .map(constant -> term == null ? Objects.requireNonNull(field.apply(constant)) : constant)
                     .toList();
@@ -89,7 +89,7 @@ record LeadingRanges(ImmutableRangeSet<Position> ranges) {
     /** A time may be filed one period off. A truncated int that is shown as the least int is stored below it. */
     private static List<Range<Position>> near(Filing filing, @Nullable Object least, @Nullable Object greatest) {
         Derivation field = filing.derivation();
-        long above = Filing.isPeriod(field) ? 1 : 0;
+        long above = field.isPeriod() ? 1 : 0;
         long below = field.kind() == Derivation.Kind.TRUNCATE ? field.width() - 1 : above;
         Range<Position> own = encoded(shifted(least, -below), shifted(greatest, above));
         return filing.mixesEras()

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +58,7 @@ public final class Compactor {
     private final PartitionLister lister;
     private final Duration quietAfter;
     private final Erasure erasure;
+    private final Refiling refiling;
 
     public Compactor(
             Catalog catalog,
@@ -72,6 +74,7 @@ public final class Compactor {
         this.lister = new PartitionLister(tiers);
         this.quietAfter = settings.get(WorkerSettings.QUIET);
         this.erasure = new Erasure(settings.get(WorkerSettings.ERASE), clock);
+        this.refiling = new Refiling(lister, quietAfter, clock);
     }
 
     public void compact(TableId table) {
@@ -126,7 +129,8 @@ public final class Compactor {
         Outcome erased = hasDeletes && erasure.isLookDue(table)
                 ? Job.atHead(context, table, this::erase).orElse(Outcome.OVERTAKEN)
                 : Outcome.SETTLED;
-        Optional<Duration> again = switch (Comparators.max(progress.outcome(), erased)) {
+        Outcome overall = Collections.max(List.of(progress.outcome(), erased, refileIfDue(table, head)));
+        Optional<Duration> again = switch (overall) {
             case SETTLED -> Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
             case UNSETTLED -> Optional.of(quietAfter);
             case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
@@ -175,6 +179,22 @@ public final class Compactor {
             erasure.looked(job.table());
         }
         return overall;
+    }
+
+    private Outcome refileIfDue(TableId table, Head head) {
+        if (head.getState() != TableState.LIVE || head.getTotals().getDataFiles() == 0) {
+            return Outcome.SETTLED;
+        }
+        TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
+        if (isDisabled(layout) || !Refiling.concerns(layout)) {
+            return Outcome.SETTLED;
+        }
+        return refiling.lookIfDue(
+                table, head, () -> Job.atHead(context, table, this::refile).orElse(Outcome.OVERTAKEN));
+    }
+
+    private Outcome refile(Job job) {
+        return refiling.run(job, context.clock().instant().plus(TURN), work -> runOrGiveUp(job.table(), work));
     }
 
     private static boolean isDisabled(TableLayout layout) {

@@ -24,9 +24,7 @@ record Merge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows delete
     /** Leaves out the files that prove unreadable. Empty if what remains is not worth a commit. */
     static Optional<Merge> write(Job job, List<FileEntry> files, List<FileEntry> partitionDeletes) {
         List<FileEntry> deletes = applying(partitionDeletes, files);
-        DeletedRows deleted = new DeletedRows(job, files);
-        deleted.addPositionDeletes(ofKind(deletes, FileKind.POSITION_DELETES));
-        new EqualityMatcher(job, files, deleted).match(ofKind(deletes, FileKind.EQUALITY_DELETES));
+        DeletedRows deleted = deletedRows(job, files, deletes);
 
         List<FileEntry> inputs = new ArrayList<>(job.rewritable(files, deletes));
         while (inputs.size() > 1 || !applying(deletes, inputs).isEmpty()) {
@@ -49,6 +47,14 @@ record Merge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows delete
             }
         }
         return Optional.empty();
+    }
+
+    /** A file that proves unreadable is noted by the job. */
+    static DeletedRows deletedRows(Job job, List<FileEntry> files, List<FileEntry> deletes) {
+        DeletedRows deleted = new DeletedRows(job, files);
+        deleted.addPositionDeletes(ofKind(deletes, FileKind.POSITION_DELETES));
+        new EqualityMatcher(job, files, deleted).match(ofKind(deletes, FileKind.EQUALITY_DELETES));
+        return deleted;
     }
 
     /** Where the rows at these positions of the inputs are in the output. */
@@ -95,7 +101,7 @@ record Merge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows delete
         return input.getRecordCount() - deleted.in(input).rangeCardinality(0, input.getRecordCount());
     }
 
-    private static List<FileEntry> applying(List<FileEntry> deletes, List<FileEntry> data) {
+    static List<FileEntry> applying(List<FileEntry> deletes, List<FileEntry> data) {
         return deletes.stream()
                 .filter(delete -> PartitionFiles.appliesToAny(delete, data))
                 .toList();

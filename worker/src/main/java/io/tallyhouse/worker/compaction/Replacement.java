@@ -21,9 +21,17 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
      * will. New files that do not land are left to the sweep: a tenant may have committed them, and only it is fenced.
      */
     boolean commit(Job job, long readSnapshot) {
-        Commit commit = Commit.newBuilder()
-                .setReadSnapshotId(readSnapshot)
-                .addKeys(RequestKey.newBuilder().setKey("compaction-" + UUID.randomUUID()))
+        return commit(job, Commit.newBuilder().setReadSnapshotId(readSnapshot));
+    }
+
+    /** For rows that change their partition, which later equality deletes would not follow. It lands over appends. */
+    boolean commitUnlessEdited(Job job) {
+        return commit(
+                job, Commit.newBuilder().setReadSnapshotId(job.snapshotId()).setUneditedSince(job.snapshotId()));
+    }
+
+    private boolean commit(Job job, Commit.Builder terms) {
+        Commit commit = terms.addKeys(RequestKey.newBuilder().setKey("compaction-" + UUID.randomUUID()))
                 .addAllKnownUploads(job.uploadsAmong(add))
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.REPLACE)

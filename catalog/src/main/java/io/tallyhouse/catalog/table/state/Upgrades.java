@@ -1,5 +1,7 @@
 package io.tallyhouse.catalog.table.state;
 
+import io.tallyhouse.model.catalog.Definitions;
+
 /** Brings a table's row up to this release's rules, with the first command under them that reaches it. */
 final class Upgrades {
     private static final int RULES = 2;
@@ -19,8 +21,17 @@ final class Upgrades {
                 if (table.head().getTotals().getDataFiles() > 0) {
                     // Earlier releases did not note which files lack bounds.
                     Narrowing.plan(table);
+                    planRefiling(table);
                 }
             }
+        }
+    }
+
+    /** A turn of compaction moves the rows that 0.1.0 misfiled, and a table that nobody writes would get none. */
+    private static void planRefiling(TableEdit table) {
+        if (Definitions.edition(table.definition()) > 0) {
+            table.row.setUncompactedFiles(Math.max(1, table.row.getUncompactedFiles()));
+            Chores.planCompaction(table);
         }
     }
 
