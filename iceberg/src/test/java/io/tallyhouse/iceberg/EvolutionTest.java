@@ -213,6 +213,40 @@ class EvolutionTest {
         assertThat(after.sortOrder().orderId()).isEqualTo(order.orderId());
     }
 
+    @Test
+    void aNewPartitionFieldMayTakeTheNameOfAColumnThatTheSameCommitDrops() {
+        engine.updateSchema().addColumn("id_bucket", Types.IntegerType.get()).commit();
+        Schema without = engine.updateSchema().deleteColumn("id_bucket").apply();
+        PartitionSpec spec = PartitionSpec.builderFor(without)
+                .withSpecId(1)
+                .identity("day")
+                .bucket("id", 3)
+                .build();
+
+        EngineOperations.of(engine)
+                .send(
+                        List.of(),
+                        List.of(
+                                new AddSchema(without),
+                                new SetCurrentSchema(-1),
+                                new AddPartitionSpec(spec),
+                                new SetDefaultPartitionSpec(-1)));
+
+        assertThat(lake.engine(table).spec()).isEqualTo(spec);
+    }
+
+    @Test
+    void noColumnTakesTheNameOfAFieldOfARemovedSpecWhichMayBeListedAgain() {
+        engine.updateSpec().addField("part", Expressions.bucket("id", 3)).commit();
+        engine.updateSpec().removeField("part").removeField("day").commit();
+        EngineOperations.of(engine).send(List.of(), List.of(new RemovePartitionSpecs(Set.of(1))));
+        engine.refresh();
+        assertThat(engine.specs()).doesNotContainKey(1);
+
+        assertThatThrownBy(engine.updateSchema().addColumn("part", Types.StringType.get())::commit)
+                .hasMessageContaining("a column has the name of a field of partition spec 1");
+    }
+
     private void assertRefused(int withoutId, NestedField with, String cause) {
         Schema before = engine.schema();
         Schema next = new Schema(Stream.concat(

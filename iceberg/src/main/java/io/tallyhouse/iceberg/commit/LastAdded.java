@@ -60,7 +60,8 @@ final class LastAdded {
     }
 
     private static int idOf(AddPartitionSpec added, TableMetadata table) {
-        PartitionSpec wanted = CoreInternals.bindUnchecked(added.spec(), table.schema());
+        // Specs are compared by their fields alone, and this one need not fit the columns that the request replaces.
+        PartitionSpec wanted = CoreInternals.bindUnchecked(added.spec(), new Schema());
         return table.specs().stream()
                 .filter(wanted::compatibleWith)
                 .map(PartitionSpec::specId)
