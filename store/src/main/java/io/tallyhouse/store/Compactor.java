@@ -12,13 +12,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. An old
- * pack with any garbage goes too, so deleted bytes really leave the disk, for one more move of a byte in that time.
+ * pack with any garbage goes too, so deleted bytes really leave the disk, for one more move of a byte in that time. A
+ * disk that is nearly full pays more, since a new node's share leaves only a little garbage in each pack.
  */
 final class Compactor {
     private static final int OBJECTS_PER_STEP = 64;
+    private static final int MOST_MOVED_PER_FREED_BYTE = 100;
 
     private record Move(String key, Location from, ByteString blocks) {}
 
@@ -43,7 +46,9 @@ final class Compactor {
                 .sorted(Comparator.comparingLong(Packs.Use::liveBytes))
                 .toList();
         for (Packs.Use use : wasteful) {
-            compact(use.pack());
+            if (!disk.space().isNearlyFull() || canBeEmptied(use.pack())) {
+                compact(use.pack());
+            }
         }
     }
 
@@ -61,7 +66,27 @@ final class Compactor {
     }
 
     private boolean isWorthMoving(Packs.Use use) {
-        return use.garbageBytes() >= use.liveBytes() && (disk.space().isFull() || !draining.isDraining(use));
+        int movedPerFreedByte = disk.space().isNearlyFull() ? MOST_MOVED_PER_FREED_BYTE : 1;
+        return use.garbageBytes() * movedPerFreedByte >= use.liveBytes()
+                && (disk.space().isFull() || !draining.isDraining(use));
+    }
+
+    /** Moving only part of a pack takes space and frees none. */
+    private boolean canBeEmptied(long pack) {
+        return disk.space().fits(disk.packs().liveBytes(pack))
+                && pages(pack).allMatch(page -> read(pack, page).size() == page.size());
+    }
+
+    /** Each is listed once the one before has been dealt with. */
+    private Stream<List<Map.Entry<Long, String>>> pages(long pack) {
+        return Stream.iterate(
+                page(pack, 0),
+                page -> !page.isEmpty(),
+                page -> page(pack, page.getLast().getKey() + 1));
+    }
+
+    private List<Map.Entry<Long, String>> page(long pack, long offset) {
+        return disk.packs().liveBytes(pack) > 0 ? disk.index().packed(pack, offset, OBJECTS_PER_STEP) : List.of();
     }
 
     private boolean isOld(long pack) {
@@ -71,15 +96,9 @@ final class Compactor {
     /** An object that cannot be read stays where it is, and keeps the pack, until a refill has replaced it. */
     private void compact(long pack) throws IOException {
         disk.writer().commit(_ -> disk.packs().finish(pack));
-        for (long offset = 0; disk.packs().liveBytes(pack) > 0; ) {
-            List<Map.Entry<Long, String>> page = disk.index().packed(pack, offset, OBJECTS_PER_STEP);
-            if (page.isEmpty()) {
-                break;
-            }
-            List<Move> moves = read(pack, page);
-            disk.writer().commit(batch -> moves.forEach(move -> apply(move, batch)));
-            offset = page.getLast().getKey() + 1;
-        }
+        pages(pack)
+                .map(page -> read(pack, page))
+                .forEach(moves -> disk.writer().commit(batch -> moves.forEach(move -> apply(move, batch))));
         disk.packs().deleteIfUnused(pack);
     }
 

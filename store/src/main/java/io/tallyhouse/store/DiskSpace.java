@@ -38,6 +38,16 @@ final class DiskSpace {
         return !hasRoom(false);
     }
 
+    boolean isNearlyFull() {
+        return usableBytes / 2 < reservedBytes;
+    }
+
+    /** Whether so many bytes could be written now, reserve or no, and leave as many free. */
+    boolean fits(long bytes) {
+        refresh();
+        return usableBytes / 2 >= bytes;
+    }
+
     /** What readers wait for may take half of the reserve: a copy that completes a write, or a small result. */
     boolean hasRoom(boolean forReads) {
         return usableBytes >= (forReads ? reservedBytes / 2 : reservedBytes);

@@ -62,6 +62,23 @@ class DiskUseTest extends ThreeNodeTest {
                 .isEqualTo(contentOf(objects.getLast().key()));
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.9, 1_000})
+    void aDiskThatIsFullOrNearlySoGivesBackALittleGarbageToo(double reserveOverFree) throws IOException {
+        List<StoredObject> objects = putMany("a", "k/", 100);
+        cluster.awaitRepaired();
+        deleteAll("a", objects.subList(0, 2));
+        assertThat(cluster.dataBytes("a")).isEqualTo(100 * Blocks.framedSize(SMALL));
+
+        long free = cluster.directory("a").toFile().getUsableSpace();
+        cluster.restartWith("a", StoreSettings.RESERVED_BYTES, (long) (free * reserveOverFree));
+
+        eventually(() -> assertThat(cluster.dataBytes("a")).isEqualTo(98 * Blocks.framedSize(SMALL)));
+        for (StoredObject object : objects.subList(2, 100)) {
+            assertThat(readOwnCopy("a", object)).isEqualTo(contentOf(object.key()));
+        }
+    }
+
     @Test
     void aStartWithAFastClockPutsOffNeitherErasureNorTheScrub() throws IOException {
         cluster.clockErrors.put("a", Duration.ofDays(30));

@@ -277,6 +277,28 @@ class PowerLossTest {
     }
 
     @Test
+    void aFullDiskMovesNothingOutOfAPackThatItCannotEmpty() throws IOException {
+        open(image);
+        vote(List.of(put("deleted", 5_000), put("intact", 1_000), put("damaged", 1_000)));
+        vote(List.of(Proposal.newBuilder().setKey("deleted").build()));
+        disk.close();
+        Settings full = new Settings(Map.of(StoreSettings.RESERVED_BYTES.key(), Long.toString(Long.MAX_VALUE)));
+        disk = Disk.open(directory(), false, coordinator, full, image);
+        Path pack = MoreFiles.listFiles(directory().resolve("packs")).getFirst();
+        byte[] bytes = Files.readAllBytes(pack);
+        bytes[bytes.length - 100]++;
+        Files.write(pack, bytes);
+
+        compactor().compactAll();
+        assertThat(MoreFiles.listFiles(directory().resolve("packs"))).containsExactly(pack);
+
+        vote(List.of(Proposal.newBuilder().setKey("damaged").build()));
+        compactor().compactAll();
+        assertThat(pack).doesNotExist();
+        assertThat(contents()).isEqualTo(acknowledged);
+    }
+
+    @Test
     void anIndexOfAnEarlierFormatIsHeldAgainstItsCountOfRows() throws IOException {
         open(image);
         vote(List.of(put("gone", 1_000), put("kept", 1_000)));
