@@ -12,7 +12,11 @@ A frame's signature comes last, so `FrameParser` believes the length, of up to 6
 heartbeat answers it, so neither end gives the other up. By the code, the stall lasts until that many bytes have come. Its full length was not measured.
 
 ## The fix
-It is still open. A check of the header by itself would end the connection at once.
+Without TLS, a signed frame repeats its length in the first four bytes of its payload, and the reader compares the two as soon as it has them. The header itself is unchanged, so a node of an
+earlier release is still told that its version differs. The repeat is not keyed: it guards against damage, and whoever can rewrite both lengths can also stop the traffic.
 
 ## The test
-`ConversationFuzzTest#aMessageWhoseLengthWasRaisedEndsTheConnection` is expected to fail.
+`ConversationFuzzTest#aMessageWhoseLengthWasRaisedEndsTheConnection` was an expected failure before the fix.
+
+## The cost
+Four bytes a frame. No time was measured.

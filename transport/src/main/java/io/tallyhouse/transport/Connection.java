@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** What both ends of a connection do: send, call and answer, and notice a peer that has gone silent. */
 abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final int MAX_SIGNED_BYTES = Transport.MAX_MESSAGE_BYTES + FrameSigner.SIGNATURE_BYTES;
+    private static final int MAX_SIGNED_BYTES = Transport.MAX_MESSAGE_BYTES + FrameSigner.ADDED_BYTES;
     private static final long SECOND_NANOS = SECONDS.toNanos(1);
 
     /** What there is once the peer is authenticated. */
@@ -177,16 +177,18 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
         // A part of a large frame must be answered too.
-        silence.read(bytes.readableBytes() <= Frame.HEADER_BYTES + FrameSigner.SIGNATURE_BYTES);
+        silence.read(bytes.readableBytes() <= Frame.HEADER_BYTES + FrameSigner.ADDED_BYTES);
         while (context.channel().isOpen()) {
             Session open = session;
-            Frame frame = parser.next(bytes, open != null ? MAX_SIGNED_BYTES : Handshake.MAX_MESSAGE_BYTES);
+            Frame frame = open != null
+                    ? nextChecked(bytes, open.signers().peer())
+                    : parser.next(bytes, Handshake.MAX_MESSAGE_BYTES);
             if (frame == null) {
                 return;
             }
             if (open != null) {
                 silence.read(frame.kind() == Frame.Kind.HEARTBEAT);
-                receive(checked(frame, open.signers().peer()));
+                receive(frame);
             } else if (continueHandshake(context.channel(), frame)) {
                 reservedThread()
                         .ifPresentOrElse(home -> moveTo(home, context.channel()), () -> open(context.channel()));
@@ -194,8 +196,13 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private Frame checked(Frame signed, FrameSigner signer) throws ProtocolException {
+    private @Nullable Frame nextChecked(ByteBuf bytes, FrameSigner signer) throws ProtocolException {
         try {
+            Frame signed = parser.next(bytes, MAX_SIGNED_BYTES);
+            if (signed == null) {
+                signer.checkLength(parser.unfinished());
+                return null;
+            }
             return signer.check(signed);
         } catch (ProtocolException changed) {
             LOG.warn("Closing a connection with node {}: {}", peer(), changed.getMessage());

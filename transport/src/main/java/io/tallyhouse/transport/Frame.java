@@ -45,12 +45,18 @@ record Frame(Kind kind, long callId, ByteString payload) {
         return HEADER_BYTES + payload.size();
     }
 
-    /** The signature, which a frame of the handshake lacks, is counted as payload. */
-    ByteBuf writeTo(ByteBuf out, byte... signature) {
-        out.writeInt(payload.size() + signature.length).writeByte(kind.wireId).writeLong(callId);
+    ByteBuf writeTo(ByteBuf out) {
+        return writePayload(writeHeader(out, payload.size()));
+    }
+
+    ByteBuf writeHeader(ByteBuf out, int length) {
+        return out.writeInt(length).writeByte(kind.wireId).writeLong(callId);
+    }
+
+    ByteBuf writePayload(ByteBuf out) {
         for (ByteBuffer piece : payload.asReadOnlyByteBufferList()) {
             out.writeBytes(piece);
         }
-        return out.writeBytes(signature);
+        return out;
     }
 }

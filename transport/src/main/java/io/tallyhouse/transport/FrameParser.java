@@ -42,6 +42,11 @@ final class FrameParser {
         return frame;
     }
 
+    /** What has come of an unfinished frame's payload. Its capacity is the length that the header gave. */
+    ByteBuffer unfinished() {
+        return payload == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(payload, 0, payloadFilled);
+    }
+
     private Frame.Kind kind() throws ProtocolException {
         int wireId = header.get(Integer.BYTES);
         for (Frame.Kind kind : KINDS) {

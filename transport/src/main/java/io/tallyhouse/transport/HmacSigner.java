@@ -29,18 +29,32 @@ final class HmacSigner implements FrameSigner {
 
     @Override
     public void writeSigned(Frame frame, ByteBuf out) {
-        frame.writeTo(out, signNext(frame));
+        int length = frame.payload().size() + ADDED_BYTES;
+        frame.writeHeader(out, length).writeInt(length);
+        frame.writePayload(out).writeBytes(signNext(frame));
     }
 
     @Override
     public Frame check(Frame signed) throws ProtocolException {
-        int end = Math.max(0, signed.payload().size() - SIGNATURE_BYTES);
-        Frame frame = new Frame(signed.kind(), signed.callId(), signed.payload().substring(0, end));
-        if (!MessageDigest.isEqual(
-                signNext(frame), signed.payload().substring(end).toByteArray())) {
+        ByteString whole = signed.payload();
+        requireUnchanged(whole.size() >= ADDED_BYTES);
+        checkLength(whole.asReadOnlyByteBuffer());
+        int end = whole.size() - SIGNATURE_BYTES;
+        Frame frame = new Frame(signed.kind(), signed.callId(), whole.substring(Integer.BYTES, end));
+        requireUnchanged(
+                MessageDigest.isEqual(signNext(frame), whole.substring(end).toByteArray()));
+        return frame;
+    }
+
+    @Override
+    public void checkLength(ByteBuffer start) throws ProtocolException {
+        requireUnchanged(start.remaining() < Integer.BYTES || start.getInt(0) == start.capacity());
+    }
+
+    private static void requireUnchanged(boolean isUnchanged) throws ProtocolException {
+        if (!isUnchanged) {
             throw new ProtocolException("a message was changed on its way");
         }
-        return frame;
     }
 
     private byte[] signNext(Frame frame) {

@@ -37,7 +37,7 @@ final class Outbox {
                 queuedBytes.addAndGet(-cost(frame));
                 if (stillWanted.test(frame)) {
                     batch.add(frame);
-                    batchBytes += frame.wireBytes() + FrameSigner.SIGNATURE_BYTES;
+                    batchBytes += frame.wireBytes() + FrameSigner.ADDED_BYTES;
                 }
             }
             ByteBuf bytes = channel.alloc().ioBuffer(batchBytes);

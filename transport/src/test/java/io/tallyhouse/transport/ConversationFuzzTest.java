@@ -10,7 +10,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhouse.model.ClusterSecret;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,11 +145,7 @@ class ConversationFuzzTest {
             });
 
             assertThat(talk.heard).isEmpty();
-            KnownBug.stillFails(
-                    "the connection is open",
-                    () -> assertThat(talk.acceptor.isOpen())
-                            .as("the connection is open")
-                            .isFalse());
+            assertThat(talk.acceptor.isOpen()).as("the connection is open").isFalse();
         }
     }
 
