@@ -93,6 +93,11 @@ final class Translation {
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
+            if (!snapshots.replacesTable()) {
+                NullPartitionDeletes ofNulls = new NullPartitionDeletes(tables, listing);
+                commit.getSnapshotsBuilderList()
+                        .forEach(draft -> ofNulls.keepThoseThatApply(draft, diff.formerDeletes()));
+            }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
         }
         if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {

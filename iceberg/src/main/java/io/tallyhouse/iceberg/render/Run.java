@@ -9,13 +9,13 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.ManifestFile;
 
 /**
- * A rendered manifest: the files of one shelf from a position up to the next manifest's. Its name holds that position,
- * so a removed file's manifest is found without reading any.
+ * A rendered manifest: the files of one shelf from a position up to the next manifest's. Its name holds that position
+ * and the shelf's null fields, so a removed file's manifest is found without reading any.
  *
  * @param removedPaths those of its files that the snapshot being rendered no longer has
  */
-record Run(ManifestFile manifest, Position start, Set<String> removedPaths) {
-    private static final Pattern NAME = Pattern.compile("/m-([0-9]+)-([0-9]+)-[^/]*$");
+record Run(ManifestFile manifest, Shelf shelf, Position start, Set<String> removedPaths) {
+    private static final Pattern NAME = Pattern.compile("/m-([0-9]+)-([0-9]+)-n([0-9a-f]+)-[^/]*$");
 
     static Run of(ManifestFile manifest) {
         Matcher name = NAME.matcher(manifest.path());
@@ -24,12 +24,13 @@ record Run(ManifestFile manifest, Position start, Set<String> removedPaths) {
         }
         return new Run(
                 manifest,
+                new Shelf(manifest.content(), manifest.partitionSpecId(), Long.parseUnsignedLong(name.group(3), 16)),
                 new Position(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))),
                 new HashSet<>());
     }
 
-    static String namePrefix(Position start) {
-        return "m-" + start.snapshotId() + "-" + start.ordinal();
+    static String namePrefix(Shelf shelf, Position start) {
+        return "m-" + start.snapshotId() + "-" + start.ordinal() + "-n" + Long.toHexString(shelf.nullFields());
     }
 
     /** In the table's location. */

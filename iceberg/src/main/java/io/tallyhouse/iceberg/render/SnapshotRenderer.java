@@ -48,6 +48,9 @@ final class SnapshotRenderer {
 
     private static final int READS_AT_ONCE = 8;
 
+    /** Each has buffers, and a spec of many fields could have a shelf for every file. */
+    private static final int MAX_OPEN_MANIFESTS = 512;
+
     private final Renderings renderings;
     private final TableId table;
     private final Rendition rendition;
@@ -141,8 +144,7 @@ final class SnapshotRenderer {
         for (ManifestFile manifest : base.manifests()) {
             if (Run.liveFiles(manifest) > 0) {
                 Run run = Run.of(manifest);
-                shelves.computeIfAbsent(Shelf.of(manifest), _ -> new TreeMap<>())
-                        .put(run.start(), run);
+                shelves.computeIfAbsent(run.shelf(), _ -> new TreeMap<>()).put(run.start(), run);
             }
         }
         boolean nothingRemoved = base.snapshotId() == snapshot.getId() - 1 && !removesFiles(snapshot);
@@ -173,8 +175,8 @@ final class SnapshotRenderer {
             reusedPaths.add(Run.path(table, first.manifest()));
             return;
         }
-        Shelf shelf = Shelf.of(first.manifest());
-        OpenManifest<?> merged = start(shelf, Run.namePrefix(first.start()));
+        Shelf shelf = first.shelf();
+        OpenManifest<?> merged = start(shelf, Run.namePrefix(shelf, first.start()));
         Iterator<InputFile> contents = runs.stream()
                 .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
                 .iterator();
@@ -224,7 +226,7 @@ final class SnapshotRenderer {
     }
 
     private OpenManifest<?> openFor(FileEntry entry) {
-        return openFor(entry, () -> Run.namePrefix(Position.of(entry)));
+        return openFor(entry, () -> Run.namePrefix(Shelf.of(entry), Position.of(entry)));
     }
 
     private OpenManifest<?> openFor(FileEntry entry, Supplier<String> namePrefix) {
@@ -233,6 +235,8 @@ final class SnapshotRenderer {
         if (manifest == null || manifest.isFull()) {
             if (manifest != null) {
                 finish(manifest);
+            } else if (open.size() >= MAX_OPEN_MANIFESTS) {
+                finishOpen();
             }
             manifest = start(shelf, namePrefix.get());
             open.put(shelf, manifest);

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.iceberg.GenericManifestFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,6 @@ class TiersTest {
         manifest.put(AVRO_SCHEMA.getField("manifest_length").pos(), 100L * files);
         manifest.put(AVRO_SCHEMA.getField("added_files_count").pos(), files);
         manifest.put(AVRO_SCHEMA.getField("existing_files_count").pos(), 0);
-        return new Run(manifest, new Position(0, 0), Set.of());
+        return new Run(manifest, new Shelf(ManifestContent.DATA, 0, 0), new Position(0, 0), Set.of());
     }
 }

@@ -111,6 +111,19 @@ public final class Partitions {
         return read(in, type);
     }
 
+    /** Has a bit set at the position of each null value. A spec has at most 64 fields. */
+    public static long nullFields(ByteString encoded) {
+        long nulls = 0;
+        ByteBuffer in = encoded.asReadOnlyByteBuffer();
+        for (int position = 0; in.hasRemaining(); position++) {
+            if (in.get(in.position()) == NULL) {
+                nulls |= 1L << position;
+            }
+            var _ = read(in, Types.UnknownType.get());
+        }
+        return nulls;
+    }
+
     /**
      * A truncated int that is below its type's range is shown as the least int. What is stored is the true value, which
      * the same rows have once the column is a long.
