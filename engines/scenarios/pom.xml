@@ -25,6 +25,13 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <!-- An engine is named only so that it is built first: none of it joins this class path. -->
     <dependency>
       <groupId>io.tallyhouse</groupId>

@@ -9,6 +9,7 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
@@ -38,6 +39,7 @@ final class Lake {
     private final TestCluster cluster;
     private final TenantCredentials credentials;
     private final Tenant tenant;
+    private int readers;
 
     Lake(TestCluster cluster) {
         this.cluster = cluster;
@@ -64,6 +66,11 @@ final class Lake {
 
     String credential() {
         return credentials.clientId() + ":" + credentials.clientSecret();
+    }
+
+    String newReadersCredential() {
+        TenantCredentials reader = tenant.access().create("reader-" + readers++, TenantRole.READ);
+        return reader.clientId() + ":" + reader.clientSecret();
     }
 
     Table create(String name, Map<String, String> properties) {

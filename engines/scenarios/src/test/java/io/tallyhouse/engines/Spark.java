@@ -12,14 +12,10 @@ final class Spark implements Engine {
     Spark(Lake lake) throws IOException {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
-                "spark.sql.catalog.tallyhouse", "org.apache.iceberg.spark.SparkCatalog",
-                "spark.sql.catalog.tallyhouse.type", "rest",
-                "spark.sql.catalog.tallyhouse.uri", lake.node().url().toString(),
-                "spark.sql.catalog.tallyhouse.warehouse", lake.tenant().name(),
-                "spark.sql.catalog.tallyhouse.credential", lake.credential(),
-                "spark.sql.catalog.tallyhouse.cache-enabled", "false",
-                "spark.sql.catalog.tallyhouse.default-namespace", "app",
                 "spark.sql.defaultCatalog", "tallyhouse"));
+        settings.putAll(catalog("tallyhouse", lake, lake.credential(), "client"));
+        settings.putAll(catalog("planned", lake, lake.credential(), "server"));
+        settings.putAll(catalog("planned_reader", lake, lake.newReadersCredential(), "server"));
         settings.putAll(Map.of(
                 "spark.master", "local[2]",
                 "spark.driver.host", "127.0.0.1",
@@ -36,6 +32,19 @@ final class Spark implements Engine {
                 EngineProcess.classPathOf("spark"),
                 "io.tallyhouse.engines.SparkShell",
                 settings);
+    }
+
+    private static Map<String, String> catalog(String name, Lake lake, String credential, String planningMode) {
+        String key = "spark.sql.catalog." + name;
+        return Map.of(
+                key, "org.apache.iceberg.spark.SparkCatalog",
+                key + ".type", "rest",
+                key + ".uri", lake.node().url().toString(),
+                key + ".warehouse", lake.tenant().name(),
+                key + ".credential", credential,
+                key + ".cache-enabled", "false",
+                key + ".default-namespace", "app",
+                key + ".scan-planning-mode", planningMode);
     }
 
     @Override

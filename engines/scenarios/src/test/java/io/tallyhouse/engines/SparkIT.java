@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -164,6 +165,97 @@ class SparkIT extends BatchEngineContract<Spark> {
                 .hasMessageContaining("code does not read as string");
         engine.sql(insert, name);
         assertThat(engine.sql("SELECT code FROM %s", name)).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            value = {
+                "deleted; 999; DELETE FROM planned.app.%s WHERE id = 5",
+                "updated; 1000; UPDATE planned.app.%s SET v = 1 WHERE id = 5",
+                "merged; 1000; MERGE INTO planned.app.%s t USING (SELECT 5 id) s ON t.id = s.id AND t.id < 10"
+                        + " WHEN MATCHED THEN UPDATE SET v = 1",
+                "packed; 1000; CALL planned.system.rewrite_data_files(table => 'app.%s', where => 'id < 10',"
+                        + " options => map('rewrite-all', 'true'))"
+            })
+    void aWriterThatAsksForPlansKeepsTheOtherRowGroupsOfAFile(String name, String rows, String statement) {
+        engine.sql("""
+                CREATE TABLE %s TBLPROPERTIES ('write.parquet.row-group-size-bytes' = '100')
+                AS SELECT id, 0 AS v FROM range(0, 1000, 1, 1)
+                """, name);
+
+        engine.sql(statement, name);
+
+        assertThat(engine.sql("SELECT count(*) FROM app.%s.snapshots", name)).containsExactly("2");
+        assertThat(engine.sql("SELECT count(*) FROM planned_reader.app.%s WHERE v >= 0", name))
+                .containsExactly(rows);
+    }
+
+    @Test
+    void plannedTimeTravelNeverReadsNullForAPartitionColumnThatHasGone() {
+        engine.sql("CREATE TABLE regions PARTITIONED BY (region) AS SELECT 1 AS id, 'eu' AS region");
+        long first = lake.table("regions").load().currentSnapshot().snapshotId();
+        engine.sql("CREATE OR REPLACE TABLE regions AS SELECT 2 AS id");
+        String query = "SELECT %s FROM %s.app.regions VERSION AS OF %d";
+
+        assertThatThrownBy(() -> engine.sql(query, "*", "planned_reader", first))
+                .hasMessageContaining("the dropped partition column region");
+        assertThat(engine.sql(query, "id", "planned_reader", first)).containsExactly("1");
+        assertThat(engine.sql(query, "*", "planned", first)).containsExactly("1|eu");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"by_day; days(at)", "by_time; at", "by_two; kind, days(at)"})
+    void aDeleteOfOldPartitionsKeepsTheNullOne(String name, String partitioning) {
+        engine.sql("CREATE TABLE %s (id INT, kind INT, at TIMESTAMP) PARTITIONED BY (%s)", name, partitioning);
+        String insert = """
+                INSERT INTO %s SELECT id, nullif(id %% 2, 0), CASE WHEN id > 3 THEN timestamp_seconds(id * 86400) END
+                FROM range(%d)
+                """;
+        String delete = "DELETE FROM %s WHERE at < TIMESTAMP '2020-01-01'";
+
+        // The files of the first are listed from memory, and those of the second are too many for that.
+        engine.sql(insert, name, 6);
+        engine.sql(delete, name);
+        assertThat(engine.sql("SELECT id FROM %s", name)).containsExactlyInAnyOrder("0", "1", "2", "3");
+        engine.sql(insert, name, 24);
+        engine.sql(delete, name);
+        assertThat(engine.sql("SELECT count(*), count(at) FROM %s WHERE id < 99", name))
+                .containsExactly("8|0");
+    }
+
+    @Test
+    void norDoesItBringBackThatPartitionsDeletedRows() {
+        engine.sql("""
+                CREATE TABLE marked (id INT, a INT) PARTITIONED BY (a)
+                TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'compaction.enabled' = 'false')
+                """);
+        engine.sql("INSERT INTO marked VALUES (1, NULL), (2, NULL), (3, 1)");
+        engine.sql("DELETE FROM marked WHERE id = 1");
+
+        engine.sql("DELETE FROM marked WHERE a < 5");
+
+        assertThat(engine.sql("SELECT id FROM marked")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"unequal; a <> 7", "either; a < 5 OR b = 1"})
+    void aDeleteByAnyConditionKeepsTheNullPartition(String name, String condition) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, b INT) PARTITIONED BY (a, b)", name);
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 1), (2, NULL, 2), (3, 7, 2)", name);
+
+        engine.sql("DELETE FROM %s WHERE %s", name, condition);
+
+        KnownBug.stillFails(
+                "the null partition",
+                () -> assertThat(engine.sql("SELECT id FROM %s", name))
+                        .as("the null partition")
+                        .contains("2"));
     }
 
     @Test

@@ -28,7 +28,9 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -157,7 +159,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */
     private ObjectNode access(Client client, Listing listing, boolean named, Instant heldAfter) {
         StorageAccess.Grant grant = backend.storage().forRole(client, listing.table(), heldAfter.plus(holdDuration()));
-        ObjectNode fields = Json.object().putPOJO("config", grant.config());
+        Map<String, String> config = new LinkedHashMap<>(grant.config());
+        config.putAll(PlanningMode.configFor(client));
+        ObjectNode fields = Json.object().putPOJO("config", config);
         fields.set("storage-credentials", grant.storageCredentials());
         return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;
     }

@@ -115,6 +115,7 @@ public final class ScanPlanner {
                 table.id(),
                 catalog.pins().hold(table, OptionalLong.of(snapshot.get().id())).getDefinition());
         List<Schema> schemas = schemasSince(snapshot.get(), listing, layout);
+        DroppedPartitionColumns.refuseIfSelected(request, schemas, layout);
         PlanTask task = Refusals.checked("scan", () -> describe(request, schemas, layout))
                 .setTableUuid(table.id().toString())
                 .setSnapshotId(snapshot.get().id())

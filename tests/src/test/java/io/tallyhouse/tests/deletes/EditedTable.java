@@ -15,6 +15,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.io.IOException;
 import java.util.Arrays;
@@ -62,13 +63,14 @@ final class EditedTable {
     EditedTable(TestCluster cluster, Schema schema, PartitionSpec spec) {
         TenantCredentials credentials = cluster.newTenant();
         tenant = cluster.client().tenant(credentials);
+        TenantCredentials reader = tenant.access().create("reader", TenantRole.READ);
         stockProperties = Map.of(
                 "uri",
                 cluster.nodes().getFirst().url().toString(),
                 "warehouse",
                 credentials.name(),
                 "credential",
-                credentials.clientId() + ":" + credentials.clientSecret(),
+                reader.clientId() + ":" + reader.clientSecret(),
                 "scan-planning-mode",
                 "server");
         table = tenant.createTable(NAME, schema, spec, Map.of("compaction.enabled", "false"));

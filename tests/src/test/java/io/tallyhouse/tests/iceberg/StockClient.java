@@ -3,7 +3,9 @@ package io.tallyhouse.tests.iceberg;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import com.google.common.collect.Streams;
+import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.harness.Events;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +47,11 @@ final class StockClient {
         RESTCatalog catalog = new RESTCatalog();
         catalog.initialize("tallyhouse", properties);
         return catalog;
+    }
+
+    /** Only a credential that cannot write gets its scans planned by the server. */
+    static RESTCatalog planningReader(URI url, Tenant tenant) {
+        return connect(url, tenant.access().create("reader", TenantRole.READ), Map.of("scan-planning-mode", "server"));
     }
 
     static TableIdentifier name(String table) {

@@ -84,7 +84,7 @@ class StockClientIT {
         assertThat(Events.readIds(nativeTable)).containsExactlyInAnyOrder(1L, 2L, 4L, 5L);
         assertThat(readIds(IcebergGenerics.read(table).useSnapshot(1))).containsExactly(1L, 2L);
         assertThat(readIds(IcebergGenerics.read(table).appendsBetween(1, 3))).containsExactly(3L, 4L, 5L);
-        assertThat(readIds(connect(Map.of("scan-planning-mode", "server")).loadTable(name("events"))))
+        assertThat(readIds(plannedEvents()))
                 .containsExactly(1L, 2L, 4L, 5L);
         for (MetadataTableType type : EnumSet.complementOf(EnumSet.of(MetadataTableType.POSITION_DELETES))) {
             assertThat(MetadataTableUtils.createMetadataTableInstance(table, type)
@@ -359,7 +359,7 @@ class StockClientIT {
         }
         table.refresh();
         table.updateSchema().renameColumn("name", "title").commit();
-        Table planned = connect(Map.of("scan-planning-mode", "server")).loadTable(name("events"));
+        Table planned = plannedEvents();
 
         assertThat(planned.newScan().planFiles())
                 .extracting(task -> task.file().location())
@@ -477,6 +477,10 @@ class StockClientIT {
 
     private RESTCatalog connect(Map<String, String> extra) {
         return StockClient.connect(CLUSTER.nodes().getFirst().url(), credentials, extra);
+    }
+
+    private Table plannedEvents() {
+        return StockClient.planningReader(CLUSTER.nodes().getFirst().url(), tenant).loadTable(name("events"));
     }
 
     private HttpResponse<String> load(String tag) throws Exception {

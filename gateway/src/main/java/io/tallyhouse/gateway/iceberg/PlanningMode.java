@@ -1,0 +1,35 @@
+package io.tallyhouse.gateway.iceberg;
+
+import io.tallyhouse.catalog.home.Client;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.TenantRole;
+import java.util.Map;
+
+/**
+ * Keeps writers that use Iceberg's Java library from planning on the server. A job that replaces files must read them whole,
+ * but that library asks for its plan as for any read, and then skips the row groups that the plan's filter rules out. A plan
+ * with no filter is no remedy, since the library's generic reader has no other. See journal/bug-planned-rewrite-lost-rows.md.
+ */
+final class PlanningMode {
+    private PlanningMode() {}
+
+    /** For a table's {@code config}, which overrides the client's own setting. */
+    static Map<String, String> configFor(Client client) {
+        return mayWrite(client) ? Map.of("scan-planning-mode", "client") : Map.of();
+    }
+
+    /** A table that was loaded from an earlier release still asks for plans. */
+    static void refuseJavaWriter(Request request) {
+        if (mayWrite(request.client())
+                && request.header("X-Client-Version").orElse("").startsWith("Apache Iceberg")) {
+            throw Failure.UNSUPPORTED.because(
+                    "Iceberg's Java library may plan on the server only with a credential of the role read, because"
+                            + " its rewrites would lose rows: set scan-planning-mode=client");
+        }
+    }
+
+    private static boolean mayWrite(Client client) {
+        return client.role().includes(TenantRole.WRITE);
+    }
+}
