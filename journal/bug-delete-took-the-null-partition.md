@@ -27,5 +27,5 @@ NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so 
 
 **Cost.** A table has a series of manifests for each mixture of null fields that it holds. That was not measured.
 
-**Tests.** `SparkIT#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
+**Tests.** `SparkIT#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
 `SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` is expected to fail, and shows the first two open cases.
