@@ -21,5 +21,9 @@ A node that has not heard of the revocation still serves it during an outage: re
 The lease's test at first let the home answer after the change, and so raced the new read: either refusal could come. The home now fails before it.
 The tester's script for ending a pin now passes. The one for reads gets 503 in every case but that of a node which never heard of the revocation.
 
-**Still open.** An independent tester (a model), on the operator's tools, restarted the node that had taken a revocation, during an outage. It then served that secret's pinned reads again, since the news is in memory only.
-Refusing whatever a node has not read since its start would end the pins of every query on a node that restarts. A cure writes each keyring's revocations to the node's disk. It was not tried, and has no test yet.
+**A restart.** An independent tester (a model), on the operator's tools, restarted the node that had taken a revocation, during an outage. It then served that secret's pinned reads again, since the news was in memory only.
+Refusing whatever a node has not read since its start would end the pins of every query on a node that restarts. So a node now saves a keyring, without its hashes, whenever it has made or seen a change of it. After a restart that keyring is never trusted, and only stops pinned reads.
+
+It costs one small file for each such tenant, which is written in the background and never removed. A node still forgets a change if it stops before it has read the keyring again and saved it.
+`KeyringLeaseTest#aRestartInAnOutageStopsThePinsOfARevokedSecretAndNoOthers` and `KeyringFilesTest` cover it.
+In the tester's script on five nodes, the restarted node now refuses the revoked secret and serves the other. That script is what failed before; the two unit tests were written with the fix.

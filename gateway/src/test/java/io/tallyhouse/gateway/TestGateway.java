@@ -9,7 +9,9 @@ import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.home.KeyringMemory;
 import io.tallyhouse.catalog.home.TenantPermits;
+import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.table.state.TableMachine;
@@ -95,7 +97,7 @@ public final class TestGateway implements AutoCloseable {
                 new StorageAccess(issuer, cluster, MemoryGroups.NODE, Optional.empty()),
                 () -> Instant.now().plusMillis(advancedMs.get()),
                 admission);
-        TenantPermits permits = new TenantPermits(home.tenants(), settings, backend.clock(), System::nanoTime);
+        TenantPermits permits = new TenantPermits(home.tenants(), new NoMemory(), settings, backend.clock(), System::nanoTime);
         Guard guard = new Guard(
                 new Tokens(SECRET, settings.get(GatewaySettings.TOKEN_LIFETIME), permits, backend.clock()),
                 new OperatorTokens(List.of(ADMIN_TOKEN)));
@@ -111,6 +113,16 @@ public final class TestGateway implements AutoCloseable {
                         .toList(),
                 settings,
                 metrics);
+    }
+
+    private static final class NoMemory implements KeyringMemory {
+        @Override
+        public Keyring recall(int tenant) {
+            return Keyring.getDefaultInstance();
+        }
+
+        @Override
+        public void keep(int tenant, Keyring keyring) {}
     }
 
     private Groups overNetwork() {

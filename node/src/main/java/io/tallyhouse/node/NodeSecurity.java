@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,7 @@ final class NodeSecurity implements AutoCloseable {
     private final Map<String, String> complaints = new HashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("secret-files").daemon().factory());
+    private final Executor saver = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
 
     NodeSecurity(NodeConfig config) throws IOException {
         this.config = config;
@@ -49,7 +52,10 @@ final class NodeSecurity implements AutoCloseable {
     /** What every port that tenants reach checks them with. */
     Gateway.Security forPorts(ClusterSecret secret, Tenants tenants, InstantSource clock) {
         // The machine's own clock, which goes on while it sleeps. A step of it costs only one more read.
-        TenantPermits permits = new TenantPermits(tenants, config.settings(), InstantSource.system(), System::nanoTime);
+        TenantPermits permits = new TenantPermits(
+                tenants,
+                new KeyringFiles(config.directory().resolve("keyrings"), saver),
+                config.settings(), InstantSource.system(), System::nanoTime);
         Tokens tokens = new Tokens(secret, config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
         return new Gateway.Security(secret, new Guard(tokens, operatorTokens), permits, tls());
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import com.google.common.collect.Sets;
+import io.tallyhouse.catalog.home.proto.CredentialRow;
 import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,6 +39,15 @@ final class KeyringLease {
     /** @param number counts the reads that were begun */
     @SuppressWarnings("ArrayRecordComponent") // Searched on every request, and never compared.
     private record Reading(long number, long askedAtMs, long askedAtNanos, Keyring keyring, long[] serials) {
+        Reading(long number, long askedAtMs, long askedAtNanos, Keyring keyring) {
+            this(
+                    number,
+                    askedAtMs,
+                    askedAtNanos,
+                    keyring,
+                    KeyringRows.serials(keyring).sorted().toArray());
+        }
+
         boolean suspended() {
             return keyring.getSuspension().getSuspended();
         }
@@ -48,13 +59,29 @@ final class KeyringLease {
         boolean revokes(long serial) {
             return serial <= keyring.getLastSerial() && !has(serial);
         }
+
+        boolean allowsTheSameAs(Reading other) {
+            return suspended() == other.suspended() && Arrays.equals(serials, other.serials);
+        }
+
+        Keyring withoutHashes() {
+            Keyring.Builder bare = keyring.toBuilder();
+            for (CredentialRow.Builder credential : bare.getCredentialsBuilderList()) {
+                credential.getSecretBuilder().clearSha256();
+                if (credential.hasPrevious()) {
+                    credential.getPreviousBuilder().clearSha256();
+                }
+            }
+            return bare.build();
+        }
     }
 
     private final Supplier<Keyring> source;
+    private final Consumer<Keyring> remember;
     private final long trustMs;
     private final InstantSource clock;
     private final LongSupplier nanoTime;
-    private volatile Reading last = new Reading(0, 0, 0, Keyring.getDefaultInstance(), new long[0]);
+    private volatile Reading last;
     private volatile long readsBegun;
     private volatile long distrustedThrough;
     private volatile long begunAtNanos;
@@ -65,9 +92,22 @@ final class KeyringLease {
     /** Empty unless the latest read failed. */
     private volatile OptionalLong failedAtNanos = OptionalLong.empty();
 
-    private CompletableFuture<Reading> reading = CompletableFuture.completedFuture(last);
+    private CompletableFuture<Reading> reading;
 
-    KeyringLease(Supplier<Keyring> source, Duration trust, InstantSource clock, LongSupplier nanoTime) {
+    /**
+     * @param remembered from before a restart, so it is never trusted, and only stops pinned reads
+     * @param remember is given each keyring that shows a change of access
+     */
+    KeyringLease(
+            Supplier<Keyring> source,
+            Keyring remembered,
+            Consumer<Keyring> remember,
+            Duration trust,
+            InstantSource clock,
+            LongSupplier nanoTime) {
+        this.last = new Reading(0, 0, 0, remembered);
+        this.reading = CompletableFuture.completedFuture(last);
+        this.remember = remember;
         this.trustMs = trust.toMillis();
         this.source = source;
         this.clock = clock;
@@ -176,17 +216,22 @@ final class KeyringLease {
         return reading;
     }
 
+    /** A first reading is none unless a change was made here, or a node would keep a keyring for every tenant. */
+    private boolean isNews(Reading fresh) {
+        Reading known = last;
+        return known.keyring().equals(Keyring.getDefaultInstance())
+                ? !changes.isEmpty()
+                : !known.allowsTheSameAs(fresh);
+    }
+
     private Reading ask(long number) {
         long askedAtMs = clock.millis();
         long askedAtNanos = nanoTime.getAsLong();
         try {
-            Keyring keyring = source.get();
-            Reading fresh = new Reading(
-                    number,
-                    askedAtMs,
-                    askedAtNanos,
-                    keyring,
-                    KeyringRows.serials(keyring).sorted().toArray());
+            Reading fresh = new Reading(number, askedAtMs, askedAtNanos, source.get());
+            if (isNews(fresh)) {
+                remember.accept(fresh.withoutHashes());
+            }
             last = fresh;
             failedAtNanos = OptionalLong.empty();
             return fresh;

@@ -18,6 +18,7 @@ public final class TenantPermits implements Permits {
     private static final int MAX_CHANGED_TENANTS = 10_000;
 
     private final Tenants tenants;
+    private final KeyringMemory memory;
     private final Duration trust;
     private final InstantSource clock;
     private final LongSupplier nanoTime;
@@ -30,9 +31,11 @@ public final class TenantPermits implements Permits {
     private final Cache<Integer, KeyringLease> changed =
             Caffeine.newBuilder().maximumSize(MAX_CHANGED_TENANTS).build();
 
-    public TenantPermits(Tenants tenants, Settings settings, InstantSource clock, LongSupplier nanoTime) {
+    public TenantPermits(
+            Tenants tenants, KeyringMemory memory, Settings settings, InstantSource clock, LongSupplier nanoTime) {
         this.trust = settings.get(HomeSettings.ACCESS_LEASE);
         this.tenants = tenants;
+        this.memory = memory;
         this.clock = clock;
         this.nanoTime = nanoTime;
     }
@@ -66,7 +69,14 @@ public final class TenantPermits implements Permits {
 
     private KeyringLease lease(int tenant, int homeShard) {
         return leases.get(
-                tenant, _ -> new KeyringLease(() -> tenants.keyring(homeShard, tenant), trust, clock, nanoTime));
+                tenant,
+                _ -> new KeyringLease(
+                        () -> tenants.keyring(homeShard, tenant),
+                        memory.recall(tenant),
+                        news -> memory.keep(tenant, news),
+                        trust,
+                        clock,
+                        nanoTime));
     }
 
     /**

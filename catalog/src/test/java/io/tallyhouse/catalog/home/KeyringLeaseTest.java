@@ -26,14 +26,38 @@ class KeyringLeaseTest {
     private final AtomicLong monotonicMs = new AtomicLong();
     private final AtomicInteger reads = new AtomicInteger();
     private volatile Supplier<Keyring> home = () -> keyring(OLD);
-    private final KeyringLease lease = new KeyringLease(
-            () -> {
-                reads.incrementAndGet();
-                return home.get();
-            },
-            Settings.DEFAULTS.get(HomeSettings.ACCESS_LEASE),
-            () -> Instant.ofEpochMilli(wallMs.get()),
-            () -> monotonicMs.get() * 1_000_000);
+    private volatile Keyring remembered = Keyring.getDefaultInstance();
+    private final KeyringLease lease = start();
+
+    private KeyringLease start() {
+        return new KeyringLease(
+                () -> {
+                    reads.incrementAndGet();
+                    return home.get();
+                },
+                remembered,
+                news -> remembered = news,
+                Settings.DEFAULTS.get(HomeSettings.ACCESS_LEASE),
+                () -> Instant.ofEpochMilli(wallMs.get()),
+                () -> monotonicMs.get() * 1_000_000);
+    }
+
+    @Test
+    void aRestartInAnOutageStopsThePinsOfARevokedSecretAndNoOthers() {
+        home = () -> keyring(NEW);
+        lease.distrust(Reach.TENANT);
+        lease.confirm(NEW);
+        home = () -> {
+            throw Failure.UNAVAILABLE.because("no leader");
+        };
+
+        KeyringLease restarted = start();
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD));
+        restarted.confirmForPin(NEW);
+        restarted.confirmForPin(NEW + 1);
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirm(NEW));
+    }
 
     @Test
     void aLeaseInUseCostsNoReadAndIsRenewedInTheBackground() {
