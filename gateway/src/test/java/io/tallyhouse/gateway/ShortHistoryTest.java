@@ -2,6 +2,12 @@ package io.tallyhouse.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import io.tallyhouse.model.Settings;
+import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.TableRef;
@@ -17,25 +23,36 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table that keeps one snapshot. */
-class ShortHistoryTest extends GatewayTestBase {
+class ShortHistoryTest {
+    private final TestGateway gateway = new TestGateway(
+            Map.of(),
+            (backend, store) -> List.of(new IcebergRoutes(
+                    backend, new IcebergService(backend.catalog(), store, Settings.DEFAULTS, System::nanoTime))));
+    private final TestTenant acme = gateway.tenant("acme");
     private final TestTable brief = acme.table(
             "brief",
             new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())),
             PartitionSpec.unpartitioned(),
             Map.of("history.expire.max-snapshots-to-keep", "1"));
 
+    @AfterEach
+    void stop() {
+        gateway.close();
+    }
+
+    @Test
+    void aScanOfTheHeadIsPlannedThoughACommitFollowsEveryCallToItsShard() {
+        brief.append("a");
+        commitAfterEveryCall();
+
+        assertThat(acme.caller.post(brief.path() + "/plan", "{}").ok().get("file-scan-tasks")).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/files", "/files?filter=true", "/statistics"})
     void theHeadIsReadThoughACommitFollowsEveryCallToItsShard(String route) {
         brief.append("a");
-        AtomicBoolean committing = new AtomicBoolean();
-        gateway.use((_, delivery) -> delivery.get().thenApply(reply -> {
-            if (committing.compareAndSet(false, true)) {
-                gateway.backend().catalog().commits().commit(TableRef.byId(brief.id()), Commit.newBuilder().addSnapshots(SnapshotDraft.getDefaultInstance()).build());
-                committing.set(false);
-            }
-            return reply;
-        }));
+        commitAfterEveryCall();
 
         assertThat(acme.caller.get(brief.path() + route).ok().get("snapshot-id").asLong())
                 .isPositive();
@@ -64,5 +81,16 @@ class ShortHistoryTest extends GatewayTestBase {
 
     private Caller signedIn() {
         return gateway.anonymous().bearing(acme.signIn().ok().required("access_token").asText());
+    }
+
+    private void commitAfterEveryCall() {
+        AtomicBoolean committing = new AtomicBoolean();
+        gateway.use((_, delivery) -> delivery.get().thenApply(reply -> {
+            if (committing.compareAndSet(false, true)) {
+                gateway.backend().catalog().commits().commit(TableRef.byId(brief.id()), Commit.newBuilder().addSnapshots(SnapshotDraft.getDefaultInstance()).build());
+                committing.set(false);
+            }
+            return reply;
+        }));
     }
 }

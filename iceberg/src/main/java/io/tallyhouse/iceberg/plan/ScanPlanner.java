@@ -22,6 +22,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import java.util.ArrayList;
@@ -102,8 +103,13 @@ public final class ScanPlanner {
         if (request.startSnapshotId() != null) {
             throw Failure.UNSUPPORTED.because("planning an incremental scan is not supported: read the manifests");
         }
-        Listing listing = listings.of(table.id(), catalog.tables().describe(table));
-        Optional<ListedSnapshot> snapshot = request.snapshotId() == null
+        // The head is held as it is read, since on a busy table it may expire at once.
+        boolean atHead = request.snapshotId() == null;
+        TableDescription described = atHead
+                ? catalog.pins().hold(table, OptionalLong.empty())
+                : catalog.tables().describe(table);
+        Listing listing = listings.of(table.id(), described);
+        Optional<ListedSnapshot> snapshot = atHead
                 ? listing.ref(SnapshotRef.MAIN_BRANCH)
                 : Optional.of(listing.snapshotShownAs(request.snapshotId())
                         .orElseThrow(
@@ -111,9 +117,11 @@ public final class ScanPlanner {
         if (snapshot.isEmpty()) {
             return new PlanPage(List.of(), Map.of(), "true", Optional.empty());
         }
-        TableLayout layout = layouts.of(
-                table.id(),
-                catalog.pins().hold(table, OptionalLong.of(snapshot.get().id())).getDefinition());
+        TableDescription held = atHead
+                        && snapshot.get().id() == described.getHead().getSnapshotId()
+                ? described
+                : catalog.pins().hold(table, OptionalLong.of(snapshot.get().id()));
+        TableLayout layout = layouts.of(table.id(), held.getDefinition());
         List<Schema> schemas = schemasSince(snapshot.get(), listing, layout);
         DroppedPartitionColumns.refuseIfSelected(request, schemas, layout);
         PlanTask task = Refusals.checked("scan", () -> describe(request, schemas, layout))
