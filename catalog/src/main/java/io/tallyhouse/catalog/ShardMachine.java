@@ -1,9 +1,9 @@
 package io.tallyhouse.catalog;
 
-import io.tallyhouse.catalog.queries.LedgerDoubt;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.queries.LedgerDoubt;
 import io.tallyhouse.catalog.queries.QueryMachine;
 import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.QueryReply;

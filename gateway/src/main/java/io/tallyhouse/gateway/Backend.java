@@ -1,12 +1,12 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.home.AuditLog;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.InstantSource;
@@ -40,7 +40,9 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
     public <T> T onPostedTable(Request request, Optional<RequestKey> binding, Function<TableRef, T> call) {
         Optional<String> uuid = request.query("table-uuid");
         if (uuid.isEmpty()) {
-            return binding.isEmpty() ? onTable(request, call) : home.names().postTo(request.tenant(), request.tableName(), binding.get(), call);
+            return binding.isEmpty()
+                    ? onTable(request, call)
+                    : home.names().postTo(request.tenant(), request.tableName(), binding.get(), call);
         }
         TableName name = request.tableName();
         return call.apply(new TableRef(

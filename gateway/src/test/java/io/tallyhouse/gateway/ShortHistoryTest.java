@@ -2,23 +2,23 @@ package io.tallyhouse.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.tallyhouse.model.Settings;
-import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
-import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
-import java.util.function.Supplier;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +45,8 @@ class ShortHistoryTest {
         brief.append("a");
         commitAfterEveryCall();
 
-        assertThat(acme.caller.post(brief.path() + "/plan", "{}").ok().get("file-scan-tasks")).hasSize(1);
+        assertThat(acme.caller.post(brief.path() + "/plan", "{}").ok().get("file-scan-tasks"))
+                .hasSize(1);
     }
 
     @ParameterizedTest
@@ -80,14 +81,22 @@ class ShortHistoryTest {
     }
 
     private Caller signedIn() {
-        return gateway.anonymous().bearing(acme.signIn().ok().required("access_token").asText());
+        return gateway.anonymous()
+                .bearing(acme.signIn().ok().required("access_token").asText());
     }
 
     private void commitAfterEveryCall() {
         AtomicBoolean committing = new AtomicBoolean();
         gateway.use((_, delivery) -> delivery.get().thenApply(reply -> {
             if (committing.compareAndSet(false, true)) {
-                gateway.backend().catalog().commits().commit(TableRef.byId(brief.id()), Commit.newBuilder().addSnapshots(SnapshotDraft.getDefaultInstance()).build());
+                gateway.backend()
+                        .catalog()
+                        .commits()
+                        .commit(
+                                TableRef.byId(brief.id()),
+                                Commit.newBuilder()
+                                        .addSnapshots(SnapshotDraft.getDefaultInstance())
+                                        .build());
                 committing.set(false);
             }
             return reply;

@@ -1,7 +1,5 @@
 package io.tallyhouse.node;
 
-import io.tallyhouse.catalog.queries.QueryMachine;
-import io.tallyhouse.catalog.queries.LedgerDoubt;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
@@ -12,7 +10,9 @@ import io.tallyhouse.admission.Pulse;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.LedgerDoubt;
 import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryMachine;
 import io.tallyhouse.catalog.table.Housekeeper;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.catalog.table.TableShards;

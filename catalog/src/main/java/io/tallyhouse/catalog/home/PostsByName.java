@@ -12,9 +12,9 @@ import io.tallyhouse.catalog.table.TableLifecycle.Naming;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
 import java.util.Optional;
 import java.util.function.Function;
 

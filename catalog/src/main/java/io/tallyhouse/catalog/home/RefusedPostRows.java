@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.home;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.KeyRow;
@@ -10,7 +11,6 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
-import com.google.common.primitives.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -35,7 +35,8 @@ final class RefusedPostRows {
 
     /** Replies with the table if it still has the name. If not, a copy may already have landed in the next one. */
     static HomeReply keep(HomeCommand command, Optional<NameRow> holder, LogPosition position, WritableRows rows) {
-        if (holder.isEmpty() || !holder.get().getTable().equals(command.getBind().getRefusedBy())) {
+        if (holder.isEmpty()
+                || !holder.get().getTable().equals(command.getBind().getRefusedBy())) {
             return HomeReply.getDefaultInstance();
         }
         if (holder.get().hasPending()) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.queries;
 
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Job;
@@ -9,6 +8,7 @@ import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
 import java.util.Optional;
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.queries;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
@@ -12,6 +11,7 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /** The queries' section of a shard. A command refuses by throwing, which it must do before its first write. */

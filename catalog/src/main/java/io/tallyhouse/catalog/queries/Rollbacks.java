@@ -13,8 +13,9 @@ import java.util.Arrays;
  * and resend a change that it had saved with its key. It never makes a new change, or claims to have changed nothing.
  */
 final class Rollbacks {
-    private static final Problem UNKNOWN_OUTCOME = QueryStates.problem(Failure.UNKNOWN.because(
-            "a write may or may not have landed: the query was open when the cluster was rebuilt, restored or rebooted"));
+    private static final Problem UNKNOWN_OUTCOME = QueryStates.problem(
+            Failure.UNKNOWN.because(
+                    "a write may or may not have landed: the query was open when the cluster was rebuilt, restored or rebooted"));
 
     private Rollbacks() {}
 

@@ -57,7 +57,8 @@ final class ShardClient {
                 ? byId
                 : byId.toBuilder()
                         .setName(table.name())
-                        .setByName(table.byName()).setNameVersion(table.nameVersion())
+                        .setByName(table.byName())
+                        .setNameVersion(table.nameVersion())
                         .build();
     }
 

@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallyhouse.replication.WritableRows;
-import io.tallyhouse.replication.LogPosition;
-import io.tallyhouse.replication.StateMachine;
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -24,13 +20,17 @@ import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,9 +40,10 @@ class QueryLedgerTest {
     private static final Duration RESULT = Duration.ofMinutes(10);
     private static final Duration KEY = Duration.ofHours(1);
 
-    private final AtomicReference<QueryMachine> leader = new AtomicReference<>(new QueryMachine(new LedgerDoubt(false)));
-    private final MemoryGroups groups =
-            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine(), new UnderLeader()));
+    private final AtomicReference<QueryMachine> leader =
+            new AtomicReference<>(new QueryMachine(new LedgerDoubt(false)));
+    private final MemoryGroups groups = new MemoryGroups()
+            .host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine(), new UnderLeader()));
     private final QueryLedger ledger = new QueryLedger(groups);
 
     @Test
@@ -237,7 +238,8 @@ class QueryLedgerTest {
 
     private void assertUnknown(Query query) {
         assertThat(state(query.getId())).isEqualTo(Query.State.FAILED);
-        assertThat(ledger.find(query.getId()).getQuery().getProblem().getFailure()).isEqualTo("UNKNOWN");
+        assertThat(ledger.find(query.getId()).getQuery().getProblem().getFailure())
+                .isEqualTo("UNKNOWN");
     }
 
     private static QueryCommand.End.Builder end(Query held) {

@@ -54,7 +54,9 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
 
     private Receipt append(Request request, EventPost post) {
         return backend.onPostedTable(
-                request, post.key().map(key -> BindingKeys.of(request, key, "append")), table -> sink.append(table, post));
+                request,
+                post.key().map(key -> BindingKeys.of(request, key, "append")),
+                table -> sink.append(table, post));
     }
 
     private Receipt appendByName(Request request, EventPost post) {

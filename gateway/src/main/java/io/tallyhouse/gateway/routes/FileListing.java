@@ -2,9 +2,6 @@ package io.tallyhouse.gateway.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallyhouse.model.catalog.Definitions;
-import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.Failure;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -14,8 +11,11 @@ import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.EncodedFilePage;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -124,10 +124,10 @@ public record FileListing(Tables tables, Paging paging) {
     private TableLayout layoutOf(TableRef table, long snapshotId, boolean wasHead) {
         Head head = tables.head(table);
         TableLayout now = tables.layout(table.id(), head.getDefinitionVersion());
-        boolean isReplaced = wasHead ? Definitions.isFromBeforeRedefinition(now.definition(), snapshotId) : Redefinitions.cameAfter(tables, table.id(), now, snapshotId, head.getSnapshotId());
-        return isReplaced
-                ? asItWas(table.id(), now, snapshotId)
-                : now;
+        boolean isReplaced = wasHead
+                ? Definitions.isFromBeforeRedefinition(now.definition(), snapshotId)
+                : Redefinitions.cameAfter(tables, table.id(), now, snapshotId, head.getSnapshotId());
+        return isReplaced ? asItWas(table.id(), now, snapshotId) : now;
     }
 
     private TableLayout asItWas(TableId table, TableLayout now, long snapshotId) {

@@ -2,10 +2,9 @@ package io.tallyhouse.catalog.table.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallyhouse.catalog.table.proto.HeldRow;
-import java.util.ArrayList;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.table.proto.HeldRow;
 import io.tallyhouse.catalog.table.proto.Refusal;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
@@ -13,6 +12,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,9 @@ final class RequestKeys {
     /** For a snapshot whose row is about to go. If a pin or tag keeps the snapshot, it keeps the keys too. */
     static void forgetWith(TableEdit table, SnapshotRow snapshot) {
         RequestKey ordered = snapshot.getOrderedKey();
-        HeldRow held = Upgrades.isNewCommand(table) ? HeldSnapshots.find(table, snapshot.getSnapshot().getId()) : null;
+        HeldRow held = Upgrades.isNewCommand(table)
+                ? HeldSnapshots.find(table, snapshot.getSnapshot().getId())
+                : null;
         if (held != null) {
             List<String> keys = new ArrayList<>(snapshot.getRequestKeysList());
             if (snapshot.hasOrderedKey()) {

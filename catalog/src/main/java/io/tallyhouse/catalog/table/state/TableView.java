@@ -75,7 +75,8 @@ class TableView {
         if (target.hasName()
                 && (tenant.getDeleted()
                         || head().getState() != TableState.LIVE
-                        || (target.getNameVersion() != 0 && target.getNameVersion() != head().getNameVersion()) || !head().getName().equals(target.getName()))) {
+                        || (target.getNameVersion() != 0 && target.getNameVersion() != head().getNameVersion())
+                        || !head().getName().equals(target.getName()))) {
             throw noSuchTable(target);
         }
     }
