@@ -12,10 +12,6 @@
   <artifactId>tallyhouse-query</artifactId>
   <description>SQL and its sandbox</description>
 
-  <properties>
-    <arrow.version>19.0.0</arrow.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

@@ -1,6 +1,7 @@
 """Files that pyarrow writes, posted in one call and read back by stock PyIceberg."""
 
 import io
+import struct
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from typing import Any
@@ -46,6 +47,8 @@ ROWS: list[dict[str, Any]] = [
     },
     dict.fromkeys(SCHEMA.names) | {"id": 2},
 ]
+# In pages of version 2, pyarrow otherwise writes booleans in an encoding that Spark does not read.
+PLAIN_FLAGS: dict[str, Any] = {"use_dictionary": ["text"], "column_encoding": {"flag": "PLAIN"}}
 
 
 def parquet(table: Any, **options: Any) -> bytes:
@@ -72,7 +75,8 @@ def wide(tenant: Tenant) -> Table:
     [
         (True, {}, True),
         (True, {"row_group_size": 1, "compression": "zstd", "write_page_checksum": True}, True),
-        (True, {"data_page_version": "2.0", "compression": "gzip", "write_page_index": True}, True),
+        (True, {"data_page_version": "2.0", "compression": "gzip", "write_page_index": True}, False),
+        (True, {"data_page_version": "2.0", "compression": "gzip", "write_page_index": True} | PLAIN_FLAGS, True),
         (True, {"write_statistics": False, "compression": "none"}, True),
         (True, {"compression": "lz4"}, False),
         (False, {}, False),
@@ -99,6 +103,47 @@ def test_every_type_reads_back_and_no_filter_loses_it(
         assert ids_in(wide, row_filter=matching) == [1], matching
     assert ids_in(wide, row_filter="text is null") == [2]
     assert bool(list(wide.scan(row_filter="id > 2").plan_files())) == ("write_statistics" in options)
+
+
+@pytest.mark.parametrize(
+    ("name", "written", "is_kept"),
+    [
+        ("at", pa.timestamp("us", "+00:00"), True),
+        ("text", pa.large_string(), True),
+        ("at", pa.timestamp("us", "Europe/Berlin"), False),
+        ("price", pa.decimal256(20, 2), False),
+        ("text", pa.dictionary(pa.int32(), pa.string()), False),
+        ("text", pa.string_view(), False),
+    ],
+    ids=str,
+)
+def test_a_file_is_kept_only_if_the_arrow_types_in_its_footer_are_plain(
+    tenant: Tenant, wide: Table, name: str, written: Any, is_kept: bool
+) -> None:
+    schema = schema_to_pyarrow(wide.schema())
+    schema = schema.set(schema.get_field_index(name), schema.field(name).with_type(written))
+    file = parquet(pa.Table.from_pylist(ROWS, schema))
+
+    post(tenant, file)
+
+    assert wide.refresh().scan().to_arrow().to_pylist() == ROWS
+    assert (stored(wide) == [file]) == is_kept
+
+
+@pytest.mark.parametrize("is_trusted", [False, True])
+@pytest.mark.parametrize("zero", [0.0, -0.0], ids=str)
+def test_a_bound_of_zero_has_its_true_sign_or_is_left_out(
+    tenant: Tenant, wide: Table, zero: float, is_trusted: bool
+) -> None:
+    table = pa.Table.from_pylist([{"id": 1, "ratio": zero}], schema_to_pyarrow(wide.schema()))
+    path = f"namespaces/{NAMESPACE}/tables/wide/files?trust-footer={str(is_trusted).lower()}"
+
+    tenant.call("POST", path, data=parquet(table, write_page_checksum=True))
+
+    [task] = wide.refresh().scan().plan_files()
+    ratio = wide.schema().find_field("ratio").field_id
+    expected = None if is_trusted else struct.pack("<f", zero)
+    assert (task.file.lower_bounds.get(ratio), task.file.upper_bounds.get(ratio)) == (expected, expected)
 
 
 def test_what_pyarrow_infers_by_itself_is_taken(tenant: Tenant, wide: Table) -> None:

@@ -1,6 +1,5 @@
 package io.tallyhouse.data.parquet;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.parquet.ColumnFit.Leaf;
 import io.tallyhouse.data.partition.Partition;
@@ -91,9 +90,12 @@ public final class FileShape {
         return describe(footer, location, Map.of());
     }
 
-    /** @param nans by field id, where they have been counted */
-    public Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, Long> nans) {
-        if (!isStandard || footer.hasEmptyGroups() || !footer.groups().stream().allMatch(FileShape::isWidelyRead)) {
+    /** @param floats by field id, where they have been measured */
+    public Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, FloatColumn> floats) {
+        if (!isStandard
+                || footer.hasEmptyGroups()
+                || !footer.hasPlainValues()
+                || !footer.groups().stream().allMatch(FileShape::isWidelyRead)) {
             return Optional.empty();
         }
         List<FooterColumn> columns = new ArrayList<>(leaves.size());
@@ -111,7 +113,7 @@ public final class FileShape {
                         specId,
                         partition,
                         footer.fileBytes(),
-                        metrics(columns, footer.rows(), nans),
+                        metrics(columns, footer.rows(), floats),
                         footer.groups().stream()
                                 .map(group -> StoredFile.start(group.columns.getFirst().meta_data))
                                 .sorted()
@@ -184,7 +186,8 @@ public final class FileShape {
         return -1;
     }
 
-    private Metrics metrics(List<FooterColumn> columns, long rows, Map<Integer, Long> nans) {
+    private Metrics metrics(List<FooterColumn> columns, long rows, Map<Integer, FloatColumn> floats) {
+        Map<Integer, Long> nans = new HashMap<>();
         Map<Integer, Long> sizes = HashMap.newHashMap(leaves.size());
         Map<Integer, Long> values = HashMap.newHashMap(leaves.size());
         Map<Integer, Long> nulls = HashMap.newHashMap(leaves.size());
@@ -205,8 +208,13 @@ public final class FileShape {
                 lower.put(leaf.fieldId(), shortened(column.lower(), leaf, false));
                 upper.put(leaf.fieldId(), shortened(column.upper(), leaf, true));
             }
+            FloatColumn measured = floats.get(leaf.fieldId());
+            if (measured != null) {
+                nans.put(leaf.fieldId(), measured.nans());
+                measured.correct(leaf.fieldId(), leaf.type(), lower, upper);
+            }
         }
-        return new Metrics(rows, sizes, values, nulls, Maps.filterKeys(nans, values::containsKey), lower, upper);
+        return new Metrics(rows, sizes, values, nulls, nans, lower, upper);
     }
 
     /** Null if no shorter value lies above an upper bound. */

@@ -11,19 +11,18 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.util.NaNUtil;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
 
-/** Holds a file's rows against its statistics, filters and indexes, and counts the NaNs that a footer leaves out. */
+/** Holds a file's rows against its statistics, filters and indexes, and measures what a footer leaves out. */
 public final class FooterAudit {
     private final PostedFooter footer;
     private final Schema schema;
     private final ChunkIndexes indexes;
     private final Iterator<RowGroup> groups;
-    private final Map<Integer, Long> nans = new HashMap<>();
+    private final Map<Integer, FloatColumn> floats = new HashMap<>();
     private final Map<Integer, ChunkAudit> chunks = new HashMap<>();
     private long rowsInGroup;
     private long row;
@@ -36,7 +35,7 @@ public final class FooterAudit {
         this.groups = footer.groups().iterator();
         leaves.stream()
                 .filter(leaf -> leaf.type() instanceof Types.FloatType || leaf.type() instanceof Types.DoubleType)
-                .forEach(leaf -> nans.put(leaf.fieldId(), 0L));
+                .forEach(leaf -> floats.put(leaf.fieldId(), new FloatColumn()));
     }
 
     /** Takes the file's next row, in the table's schema. */
@@ -61,8 +60,8 @@ public final class FooterAudit {
     }
 
     /** By field id. */
-    public Map<Integer, Long> nans() {
-        return nans;
+    public Map<Integer, FloatColumn> floats() {
+        return floats;
     }
 
     private void begin(RowGroup group) {
@@ -105,8 +104,9 @@ public final class FooterAudit {
                 if (chunk != null) {
                     chunk.add(row, value, lacksList);
                 }
-                if (NaNUtil.isNaN(value)) {
-                    nans.computeIfPresent(field.fieldId(), (_, count) -> count + 1);
+                FloatColumn column = floats.get(field.fieldId());
+                if (column != null && value instanceof Number number) {
+                    column.add(number.doubleValue());
                 }
             }
         }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
@@ -41,6 +42,9 @@ public final class PostedFooter {
     /** The footer's length and the magic number. */
     private static final int TRAILER_BYTES = 8;
 
+    private static final Set<Encoding> PLAIN_VALUES =
+            Set.of(Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
+
     private final byte[] file;
     private final int pagesEnd;
     private final FileMetaData metadata = new FileMetaData();
@@ -49,6 +53,7 @@ public final class PostedFooter {
     private long values;
     private long pageBytes;
     private boolean hasChecksums = true;
+    private boolean hasPlainValues = true;
 
     private PostedFooter(byte[] file) {
         this.file = file;
@@ -91,6 +96,21 @@ public final class PostedFooter {
     /** Whether every page has a checksum. Otherwise only decoding can show that they are sound. */
     public boolean hasChecksums() {
         return hasChecksums;
+    }
+
+    /** What the writer has noted in the footer under a key. */
+    public List<String> notes(String key) {
+        return metadata.isSetKey_value_metadata()
+                ? metadata.key_value_metadata.stream()
+                        .filter(note -> note.key.equals(key))
+                        .map(note -> note.value)
+                        .toList()
+                : List.of();
+    }
+
+    /** Or a dictionary's. Only the pages tell, since the footer lists the encodings of values and levels as one. */
+    boolean hasPlainValues() {
+        return hasPlainValues;
     }
 
     int fileBytes() {
@@ -240,6 +260,12 @@ public final class PostedFooter {
             int inPage = values(page);
             require(inPage >= 0, "a page's count of values is negative");
             count += inPage;
+            hasPlainValues &= switch (page.type) {
+                case DATA_PAGE -> PLAIN_VALUES.contains(page.data_page_header.encoding);
+                case DATA_PAGE_V2 -> PLAIN_VALUES.contains(page.data_page_header_v2.encoding);
+                case DICTIONARY_PAGE -> true;
+                case INDEX_PAGE -> false;
+            };
         }
         return count;
     }

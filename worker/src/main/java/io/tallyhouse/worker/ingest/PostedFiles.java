@@ -67,6 +67,7 @@ final class PostedFiles implements AutoCloseable {
                         content,
                         footer -> shape(table, layout, footer)
                                 .describe(footer, location)
+                                .filter(_ -> ArrowHints.arePlain(footer))
                                 .map(file -> new Described(file, footer.hasChecksums())))
                 .flatMap(described -> trustFooter && described.hasChecksums()
                         ? Optional.of(described.file())
@@ -108,7 +109,7 @@ final class PostedFiles implements AutoCloseable {
         FileShape shape = shape(table, layout, rows.footer());
         FooterAudit audit = shape.audit(rows.footer(), memory::use);
         rows.forEach(readers, (row, _) -> audit.add(row));
-        return audit.holds() ? shape.describe(rows.footer(), location, audit.nans()) : Optional.empty();
+        return audit.holds() ? shape.describe(rows.footer(), location, audit.floats()) : Optional.empty();
     }
 
     private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {
