@@ -124,6 +124,22 @@ class SqlDialectIT extends SqlTest {
     }
 
     @Test
+    void aColumnIsNotDeclaredAsATypeThatItsOldValuesMayNotFit() {
+        both("CREATE TABLE t (us TIMESTAMP, ms TIMESTAMP_MS, s TIMESTAMP_S, words VARCHAR, doc JSON)");
+        both("INSERT INTO t VALUES ('2027-01-05 00:00:00.1234', '2027-01-05 00:00:00.123', NULL, 'no JSON', '{}')");
+
+        assertRefused(INVALID, "old values", "ALTER TABLE t ALTER us TYPE TIMESTAMP_MS");
+        assertRefused(INVALID, "old values", "ALTER TABLE t ALTER ms TYPE TIMESTAMP_S");
+        assertRefused(INVALID, "old values", "ALTER TABLE t ALTER words TYPE JSON");
+
+        both("ALTER TABLE t ALTER s TYPE TIMESTAMP_MS");
+        both("ALTER TABLE t ALTER ms TYPE TIMESTAMP");
+        both("ALTER TABLE t ALTER doc TYPE JSON");
+        both("INSERT INTO t (ms, s) VALUES ('2027-01-05 00:00:00.1234', '2027-01-05 00:00:00.1234')");
+        assertSameAsPlain("SELECT us::TEXT, ms::TEXT, s::TEXT, words FROM t");
+    }
+
+    @Test
     void aTableThatNeverHadARowIsReplacedAsAnyOther() {
         run("CREATE TABLE t (id INTEGER)");
         run("CREATE OR REPLACE TABLE t (id VARCHAR, n INTEGER NOT NULL)");

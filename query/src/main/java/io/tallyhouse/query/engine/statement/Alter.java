@@ -152,7 +152,17 @@ final class Alter {
     private static void retype(Name column, Types.NestedField wider, UpdateSchema update, Schema schema) {
         String path = column.pathIn(schema);
         update.updateColumn(path, wider.type().asPrimitiveType());
-        if (wider.doc() != null || DeclaredTypes.of(schema.findField(path)).isPresent()) {
+        Optional<String> from = DeclaredTypes.of(schema.findField(path));
+        Optional<String> to = DeclaredTypes.of(wider);
+        boolean keepsEveryValue = to.isEmpty()
+                || to.equals(from)
+                || (from.equals(Optional.of("TIMESTAMP_S")) && to.equals(Optional.of("TIMESTAMP_MS")));
+        if (!keepsEveryValue) {
+            throw Failure.INVALID.because(
+                    "the old values of %s may not fit %s; cast them with CREATE OR REPLACE TABLE ... AS SELECT"
+                            .formatted(column, to.orElseThrow()));
+        }
+        if (from.isPresent()) {
             update.updateColumnDoc(path, wider.doc());
         }
     }
