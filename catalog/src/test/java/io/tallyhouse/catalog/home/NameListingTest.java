@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,28 @@ class NameListingTest {
         cluster.sweepAfter(Duration.ofDays(1));
 
         assertFails(Failure.EXPIRED, () -> page(after, 10));
+    }
+
+    /** The page settles the first table's rename before it asks for the second table's name. */
+    @Test
+    void aTableThatIsRenamedAgainWhileItsPageIsReadIsInItOnce() {
+        List.of("a", "x").forEach(cluster::create);
+        cluster.network.failing(3, Fault.CRASH, () -> rename("a", "b"));
+        cluster.network.failing(3, Fault.CRASH, () -> rename("x", "y"));
+        AtomicBoolean renamed = new AtomicBoolean();
+        Supplier<Fault> renamingAgain = () -> {
+            if (!renamed.getAndSet(true)) {
+                rename("y", "z");
+            }
+            return Fault.NONE;
+        };
+        List<String> listed = new ArrayList<>();
+
+        cluster.network.during(renamingAgain, () -> listed.addAll(page("", 10).items()));
+
+        assertThat(cluster.list()).containsExactly("b", "z");
+        KnownBug.stillFails(
+                "both tables", () -> assertThat(listed).as("both tables").hasSize(2));
     }
 
     private List<String> listAll(int pageSize, Runnable betweenPages) {
