@@ -12,7 +12,11 @@ SQL's `DELETE` of a partition left the delete file, and did not show it.
 `Lineage.shownOperation` came with the fix for [jobs that undo a removed delete file](bug-spark-delete-undoes-a-removed-delete-file.md). It judges by totals, so it cannot tell that the removed delete file applied to no file that stays.
 
 ## The fix
-It is still open.
+The catalog has the removed files at hand when it lands a commit. It now notes in a native delete's snapshot that every removed delete file names a data file that went with it, and such a snapshot is shown as a `delete`.
+That costs one new field in the snapshot. Speed was not measured.
+
+In doubt it is still an `overwrite`: if a removed delete file names no one data file, or if the commit has several snapshots or is large enough to be staged. Telling those apart needs a scan of the partition, which we did not build.
 
 ## The test
-`ShownHistoryTest#aDeleteOfAFileWithItsDeletesIsShownAsADelete` is expected to fail.
+`ShownHistoryTest#aDeleteOfAFileWithItsDeletesIsShownAsADelete` failed before the fix. `#butNotIfItAlsoBringsBackRowsOfAnotherFile` guards the other side.
+`#aDeleteOfAPartitionWithADeleteFileThatNamesNoFileIsShownAsADelete` shows what remains, and is expected to fail.

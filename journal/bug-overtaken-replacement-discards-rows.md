@@ -32,15 +32,26 @@ Refusing every such replacement of a table with rows would stop plain use.
 We had missed that the client's HTTP library keeps cookies. The client also begins each replacement by asking whether a view has the name. So that 404 sets a cookie, the next load of the table
 writes its snapshot into it, and the commit brings it back to whichever node it reaches. The rule above then applies. The server keeps nothing, and the cookie is no credential.
 
-A cookie for every load would be overwritten by the client's later loads, and a client that lists many tables would hold one for each. So only that load sets it, and tables share 16 names.
+A cookie for every load would be overwritten by the client's later loads, and a client that lists many tables would hold one for each. So only that load sets it, and tables share a few names.
 
-The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, if an hour passes, or if the same client meanwhile asks for a view of that name or of one that shares its cookie.
-The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history. `EmptyReplacementIT#isRefusedThoughItsCookieIsLost` shows it, and is expected to fail.
+The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, or if an hour passes.
+The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history.
 
 An independent tester (a model), on the fixes, found that the cookie can also be wrong. If another thread of the client loads the table while the replacement's load is under way, both replies set the cookie, and the
-later one wins. With a proxy that held a `SELECT`'s load back, Spark's `REPLACE TABLE` discarded a post that it had not loaded, in both of two runs. Without a proxy, that happened in none of 276 tries. This case has no test of its own.
+later one wins. With a proxy that held a `SELECT`'s load back, Spark's `REPLACE TABLE` discarded a post that it had not loaded, in both of two runs. Without a proxy, that happened in none of 276 tries.
+The same tester lost the check by replacing other tables, which shared 16 cookies, and by calling `viewExists`, which cleared the cookie.
 
-`EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send up to 1 KB of cookies.
+Now each noted load is a cookie of its own, and the oldest counts. A question about a view clears them only once a replacement of that table has been answered. The answer itself cannot clear them, because the client sends a
+refused commit again. A table takes a slot that no running replacement has, out of 32. If all are taken it takes another table's, and that table's replacement is refused. We did not scope cookies by `Path`, since
+a proxy that adds a prefix would then silently turn the check off. `EmptyReplacementIT#isRefusedThoughItsCookieIsLost` and `#isRefusedThoughASlowLoadOfAnotherThreadIsAnsweredLater` failed before this change.
+
+A replacement that follows an abandoned one, or a `viewExists` and a load, gets one needless 409 if rows have changed since. A client that keeps cookies, and replaces a table without asking for the view first, is refused for up to an hour
+if it has asked for a view that took that table's first slot. We know of no such client.
+
+One case is still open. If a replacement of the table has been answered, and the client asks for the view again while an earlier one still runs or retries, the earlier one is checked against the newer load. Its requests are
+those of an honest second attempt. `EmptyReplacementIT#isRefusedThoughItsClientEndedASecondAndBeganAThird` shows it, and is expected to fail.
+
+`EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 3 KB of cookies.
 
 ## The cost
 An engine's replacement of a busy table needs a gap between commits. So did SQL's `CREATE OR REPLACE TABLE`, which then [starved](bug-sql-replacement-starves.md). An overtaken replacement reads the later snapshots' rows.

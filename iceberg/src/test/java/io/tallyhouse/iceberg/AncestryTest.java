@@ -1,9 +1,11 @@
 package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
@@ -156,6 +158,24 @@ class AncestryTest {
                 .addFile(deletesOf(file, "file"), 3)
                 .addFile(deletesOf(other, "file"), 3)
                 .commit();
+    }
+
+    @Test
+    void aJobThatBeganAfterARestoreCanDropDanglingPositionsFromAPartitionsDeleteFile() {
+        DataFile file = lake.append(table, 0);
+        DataFile gone = lake.append(table, 3);
+        DeleteFile ofBoth = lake.deleteFile(table, file)
+                .ofPositionDeletes()
+                .withRecordCount(3)
+                .build();
+        lake.commit(table, Operation.DELETE, List.of(ofBoth), List.of());
+        lake.commit(table, Operation.DELETE, List.of(), List.of(gone));
+        restore(0);
+        restore(4);
+        RewriteFiles fresh =
+                lake.engine(table).newRewrite().deleteFile(ofBoth).addFile(deletesOf(file, "partition"), 3);
+
+        KnownBug.stillFails("drops deletes", () -> assertThatCode(fresh::commit).doesNotThrowAnyException());
     }
 
     @ParameterizedTest

@@ -84,6 +84,26 @@ class ShownHistoryTest {
         DeleteFile deletes = deleteFrom(file);
         lake.commit(table, Operation.DELETE, List.of(), List.of(file, deletes));
 
+        assertThat(lake.engine(table).currentSnapshot().operation()).isEqualTo("delete");
+    }
+
+    @Test
+    void butNotIfItAlsoBringsBackRowsOfAnotherFile() {
+        DataFile file = lake.append(table, 0);
+        DataFile other = lake.append(table, 0);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file, deleteFrom(file), deleteFrom(other)));
+
+        assertThat(lake.engine(table).currentSnapshot().operation()).isEqualTo("overwrite");
+    }
+
+    @Test
+    void aDeleteOfAPartitionWithADeleteFileThatNamesNoFileIsShownAsADelete() {
+        DataFile file = lake.append(table, 0);
+        lake.append(table, 1);
+        DeleteFile deletes = lake.deleteFile(table, file).ofPositionDeletes().build();
+        lake.commit(table, Operation.DELETE, List.of(deletes), List.of());
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file, deletes));
+
         String shown = lake.engine(table).currentSnapshot().operation();
         KnownBug.stillFails("overwrite", () -> assertThat(shown).isEqualTo("delete"));
     }

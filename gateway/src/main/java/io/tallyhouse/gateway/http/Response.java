@@ -100,6 +100,11 @@ public final class Response {
         return this;
     }
 
+    public Response cookie(String setCookie) {
+        message.headers().add(HttpHeaderNames.SET_COOKIE, setCookie);
+        return this;
+    }
+
     String cause() {
         return cause;
     }

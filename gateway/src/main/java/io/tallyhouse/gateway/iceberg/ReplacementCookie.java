@@ -3,58 +3,115 @@ package io.tallyhouse.gateway.iceberg;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
-import io.netty.handler.codec.http.cookie.Cookie;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Has a client carry the snapshot that its replacement loaded to the commit, which may reach another node and does not
- * say it. Iceberg's Java client begins a replacement by asking whether a view has the name, so the load after that is the
- * one that counts. It grants nothing: a wrong value can only get its own sender's replacement refused, or go unchecked.
+ * say it. Iceberg's Java client begins a replacement by asking whether a view has the name. That opens a slot for the table,
+ * and the oldest load counts until a replacement has ended and another begins. It grants nothing: a wrong value can only get
+ * its own sender's replacement refused, or go unchecked.
+ *
+ * <p>A slot is a cookie that names its table. Each noted load is a cookie of its own, so a late reply overwrites nothing.
  */
 public final class ReplacementCookie {
-    /** Tables share this many cookies, so that a client's requests stay small. */
-    private static final int SLOTS = 16;
+    /** Tables share this many, so that a client's requests stay small. */
+    private static final int SLOTS = 32;
 
     private static final int LIFE_SECONDS = 3600;
 
-    private final Request request;
-    private final String name;
-    private final String tablePrefix;
+    /** A slot's number follows it, and for a load, a dot and its snapshot. */
+    private static final String PREFIX = "tallyhouse-load-";
+
+    private static final String ENDED = ".ended";
+
+    private final Map<String, String> cookies = new HashMap<>();
+    private final String table;
+    private final int firstSlot;
 
     public ReplacementCookie(Request request) {
-        HashCode table =
+        HashCode hash =
                 Hashing.farmHashFingerprint64().hashBytes(request.tableName().toByteArray());
-        this.request = request;
-        this.name = "tallyhouse-load-" + Math.floorMod(table.asInt(), SLOTS);
-        this.tablePrefix = table + ".";
+        this.table = hash.toString();
+        this.firstSlot = Math.floorMod(hash.asInt(), SLOTS);
+        ServerCookieDecoder.STRICT.decodeAll(request.header("Cookie").orElse("")).stream()
+                .filter(cookie -> cookie.name().startsWith(PREFIX))
+                .forEach(cookie -> cookies.put(cookie.name(), cookie.value()));
     }
 
     public Response awaitLoad(Response noSuchView) {
-        return set(noSuchView, "");
+        String slot = ownSlot()
+                .or(() -> findSlot(value -> value.isEmpty() || value.endsWith(ENDED)))
+                .orElse(PREFIX + firstSlot);
+        if (isOpen(slot)) {
+            oldestLoad().ifPresent(id -> set(noSuchView, slot + "." + id, table, LIFE_SECONDS));
+        } else {
+            List<String> outdated = cookies.keySet().stream()
+                    .filter(name -> name.startsWith(slot + ".") || isOwnLoad(name))
+                    .toList();
+            outdated.forEach(name -> set(noSuchView, name, "", 0));
+        }
+        return set(noSuchView, slot, table, LIFE_SECONDS);
     }
 
+    /** A noted snapshot that is newer than this one was of an earlier table with the name. */
     Response noteLoad(Response load, long snapshotId) {
-        return value().filter(String::isEmpty).isPresent() ? set(load, Long.toString(snapshotId)) : load;
+        return ownSlot()
+                .filter(slot -> isOpen(slot)
+                        && oldestLoad().filter(id -> id <= snapshotId).isEmpty())
+                .map(slot -> set(load, slot + "." + snapshotId, table, LIFE_SECONDS))
+                .orElse(load);
     }
 
+    /** The loads stay, since the client sends a refused commit again, and may have another under way. */
+    Response noteEnd(Response answer) {
+        return ownSlot()
+                .map(slot -> set(answer, slot, table + ENDED, LIFE_SECONDS))
+                .orElse(answer);
+    }
+
+    /** If another table may have taken its slot, any row may be one that it has not seen. */
     Optional<Long> loadedSnapshotId() {
-        return value().map(Longs::tryParse).filter(id -> id >= 0);
+        return oldestLoad().or(() -> cookies.containsKey(PREFIX + firstSlot) ? Optional.of(0L) : Optional.empty());
     }
 
-    private Optional<String> value() {
-        return ServerCookieDecoder.STRICT.decodeAll(request.header("Cookie").orElse("")).stream()
-                .filter(cookie -> cookie.name().equals(name))
-                .map(Cookie::value)
-                .filter(value -> value.startsWith(tablePrefix))
-                .map(value -> value.substring(tablePrefix.length()))
+    private Optional<Long> oldestLoad() {
+        return cookies.keySet().stream()
+                .filter(this::isOwnLoad)
+                .map(name -> Longs.tryParse(name.substring(name.indexOf('.') + 1)))
+                .filter(Objects::nonNull)
+                .filter(id -> id >= 0)
+                .min(Long::compare);
+    }
+
+    private boolean isOwnLoad(String name) {
+        return name.contains(".") && table.equals(cookies.get(name));
+    }
+
+    private boolean isOpen(String slot) {
+        return table.equals(cookies.get(slot));
+    }
+
+    private Optional<String> ownSlot() {
+        return findSlot(value -> value.startsWith(table));
+    }
+
+    private Optional<String> findSlot(Predicate<String> byValue) {
+        return IntStream.range(0, SLOTS)
+                .mapToObj(step -> PREFIX + (firstSlot + step) % SLOTS)
+                .filter(slot -> byValue.test(cookies.getOrDefault(slot, "")))
                 .findFirst();
     }
 
-    private Response set(Response response, String value) {
-        return response.header(
-                "Set-Cookie", "%s=%s%s; Path=/; Max-Age=%d".formatted(name, tablePrefix, value, LIFE_SECONDS));
+    private static Response set(Response response, String name, String value, int lifeSeconds) {
+        return response.cookie("%s=%s; Path=/; Max-Age=%d".formatted(name, value, lifeSeconds));
     }
 }

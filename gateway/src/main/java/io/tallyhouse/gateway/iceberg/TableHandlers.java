@@ -85,8 +85,23 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     }
 
     Response commit(Request request) {
-        CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
-                .afterLoading(new ReplacementCookie(request).loadedSnapshotId());
+        ReplacementCookie cookie = new ReplacementCookie(request);
+        CommitRequest commit =
+                CommitRequest.of(Bodies.update(request), request.requestKey()).afterLoading(cookie.loadedSnapshotId());
+        if (!commit.replacesAnyHead() && !commit.createsTable()) {
+            return apply(request, commit);
+        }
+        try {
+            return cookie.noteEnd(apply(request, commit));
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.CONFLICT) {
+                throw refusal;
+            }
+            return cookie.noteEnd(Response.error(refusal));
+        }
+    }
+
+    private Response apply(Request request, CommitRequest commit) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);

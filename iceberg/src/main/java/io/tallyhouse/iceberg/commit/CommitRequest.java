@@ -101,7 +101,7 @@ public record CommitRequest(
     }
 
     /** A create-or-replace, as against a first append whose client asserts too little. */
-    boolean replacesAnyHead() {
+    public boolean replacesAnyHead() {
         boolean removesMain = updates(RemoveSnapshotRef.class).stream()
                 .anyMatch(ref -> ref.name().equals(SnapshotRef.MAIN_BRANCH));
         return !createsTable() && !assertsMain() && (removesMain || setsWholeDefinition());

@@ -38,7 +38,9 @@ public record Lineage(long parentId, OptionalLong restoredId, boolean needsListe
 
     /** Some jobs do not look at a delete, since they take it that one cannot bring rows back. */
     static String shownOperation(Snapshot snapshot) {
-        return changesDeletesUnseen(snapshot) ? DataOperations.OVERWRITE : Summaries.operation(snapshot);
+        return changesDeletesUnseen(snapshot) && !snapshot.getView().getDeletesWentWithTheirFiles()
+                ? DataOperations.OVERWRITE
+                : Summaries.operation(snapshot);
     }
 
     /** An engine's commit often drops delete files that it replaces, or that apply to nothing. */

@@ -279,6 +279,9 @@ final class Landing {
                 .setAlias(draft.getAlias())
                 .setParentAlias(head.getAlias())
                 .setView(draft.getView());
+        if (deletesWentWithTheirFiles(draft, removes)) {
+            snapshot.getViewBuilder().setDeletesWentWithTheirFiles(true);
+        }
         SnapshotRow.Builder row = SnapshotRow.newBuilder().setSnapshot(snapshot).setTimeMs(table.now.logTimeMs());
         RequestKeys.rememberWith(table, row, step == added.size() - 1 ? commit.getKeysList() : List.of());
         if (Edits.isEdit(commit, draft)) {
@@ -294,6 +297,21 @@ final class Landing {
         Schemas.use(table, row.getSnapshot());
         Narrowing.afterSnapshot(table, row.getSnapshot());
         StreamingWriters.afterSnapshot(table, draft.getWriterId(), row.getSnapshot());
+    }
+
+    /** False if in doubt: of a staged commit, this has not seen every removal. */
+    private boolean deletesWentWithTheirFiles(SnapshotDraft draft, Totals removes) {
+        return Upgrades.isNewCommand(table)
+                && commit.getSnapshotsCount() == 1
+                && draft.getOperation() == Operation.DELETE
+                && draft.getAlias() == 0
+                && removes.getDeleteFiles() > 0
+                && removes.getDeleteFiles()
+                        == checkedRemovals.values().stream()
+                                .map(Entries.Live::file)
+                                .filter(file -> file.getKind() == FileKind.POSITION_DELETES
+                                        && checkedRemovals.containsKey(file.getReferencedPath()))
+                                .count();
     }
 
     private int schemaAfterwards() {
