@@ -10,6 +10,7 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -321,6 +322,21 @@ class ResendsIT {
         tenant.renameTable(away, NAME);
 
         assertRefusedAgain(refused, 400);
+    }
+
+    @Test
+    void aPostThatLandedGetsItsFirstAnswerOnceItsTableHasTheNameAgain() throws Exception {
+        TableIdentifier away = TableIdentifier.of("app", "away");
+        createWithId("t", "long");
+        Keyed landed = post(TABLES + "/t/events", "{'id':5000000000}");
+        landed.answer();
+        tenant.renameTable(NAME, away);
+        createWithId("t", "int");
+        landed.send();
+        tenant.dropTable(NAME);
+        tenant.renameTable(away, NAME);
+
+        KnownBug.stillFails("use a new key", landed::answer);
     }
 
     @Test
