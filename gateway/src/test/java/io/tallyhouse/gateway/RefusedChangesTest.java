@@ -52,7 +52,8 @@ class RefusedChangesTest extends GatewayTestBase {
             gateway.use((_, delivery) -> left.getAndDecrement() > 0
                     ? delivery.get()
                     : CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("no leader")));
-            status = caller.send(method, path.replace("@", name), body.replace("@", name)).status();
+            status = caller.send(method, path.replace("@", name), body.replace("@", name))
+                    .status();
             gateway.use((_, delivery) -> delivery.get());
 
             if (status != 500) {

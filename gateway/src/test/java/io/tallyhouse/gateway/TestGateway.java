@@ -97,7 +97,8 @@ public final class TestGateway implements AutoCloseable {
                 new StorageAccess(issuer, cluster, MemoryGroups.NODE, Optional.empty()),
                 () -> Instant.now().plusMillis(advancedMs.get()),
                 admission);
-        TenantPermits permits = new TenantPermits(home.tenants(), new NoMemory(), settings, backend.clock(), System::nanoTime);
+        TenantPermits permits =
+                new TenantPermits(home.tenants(), new NoMemory(), settings, backend.clock(), System::nanoTime);
         Guard guard = new Guard(
                 new Tokens(SECRET, settings.get(GatewaySettings.TOKEN_LIFETIME), permits, backend.clock()),
                 new OperatorTokens(List.of(ADMIN_TOKEN)));

@@ -60,7 +60,8 @@ final class KeyringFiles implements KeyringMemory {
 
     private void save(int tenant) {
         try {
-            DurableFiles.replace(directory.resolve(Integer.toString(tenant)), recall(tenant).toByteArray());
+            DurableFiles.replace(
+                    directory.resolve(Integer.toString(tenant)), recall(tenant).toByteArray());
         } catch (IOException unwritable) {
             LOG.warn("Cannot save the ended secrets of tenant {}: {}", tenant, unwritable.toString());
         }

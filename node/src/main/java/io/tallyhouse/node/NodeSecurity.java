@@ -1,5 +1,6 @@
 package io.tallyhouse.node;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.tallyhouse.catalog.home.TenantPermits;
 import io.tallyhouse.catalog.home.Tenants;
 import io.tallyhouse.gateway.Gateway;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import com.google.common.util.concurrent.MoreExecutors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -55,7 +55,9 @@ final class NodeSecurity implements AutoCloseable {
         TenantPermits permits = new TenantPermits(
                 tenants,
                 new KeyringFiles(config.directory().resolve("keyrings"), saver),
-                config.settings(), InstantSource.system(), System::nanoTime);
+                config.settings(),
+                InstantSource.system(),
+                System::nanoTime);
         Tokens tokens = new Tokens(secret, config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
         return new Gateway.Security(secret, new Guard(tokens, operatorTokens), permits, tls());
     }

@@ -37,14 +37,22 @@ final class Spark implements Engine {
     private static Map<String, String> catalog(String name, Lake lake, String credential, String planningMode) {
         String key = "spark.sql.catalog." + name;
         return Map.of(
-                key, "org.apache.iceberg.spark.SparkCatalog",
-                key + ".type", "rest",
-                key + ".uri", lake.node().url().toString(),
-                key + ".warehouse", lake.tenant().name(),
-                key + ".credential", credential,
-                key + ".cache-enabled", "false",
-                key + ".default-namespace", "app",
-                key + ".scan-planning-mode", planningMode);
+                key,
+                "org.apache.iceberg.spark.SparkCatalog",
+                key + ".type",
+                "rest",
+                key + ".uri",
+                lake.node().url().toString(),
+                key + ".warehouse",
+                lake.tenant().name(),
+                key + ".credential",
+                credential,
+                key + ".cache-enabled",
+                "false",
+                key + ".default-namespace",
+                "app",
+                key + ".scan-planning-mode",
+                planningMode);
     }
 
     @Override

@@ -84,8 +84,7 @@ class StockClientIT {
         assertThat(Events.readIds(nativeTable)).containsExactlyInAnyOrder(1L, 2L, 4L, 5L);
         assertThat(readIds(IcebergGenerics.read(table).useSnapshot(1))).containsExactly(1L, 2L);
         assertThat(readIds(IcebergGenerics.read(table).appendsBetween(1, 3))).containsExactly(3L, 4L, 5L);
-        assertThat(readIds(plannedEvents()))
-                .containsExactly(1L, 2L, 4L, 5L);
+        assertThat(readIds(plannedEvents())).containsExactly(1L, 2L, 4L, 5L);
         for (MetadataTableType type : EnumSet.complementOf(EnumSet.of(MetadataTableType.POSITION_DELETES))) {
             assertThat(MetadataTableUtils.createMetadataTableInstance(table, type)
                             .newScan()
@@ -360,7 +359,6 @@ class StockClientIT {
         table.refresh();
         table.updateSchema().renameColumn("name", "title").commit();
         Table planned = plannedEvents();
-
         assertThat(planned.newScan().planFiles())
                 .extracting(task -> task.file().location())
                 .hasSize(1100)
@@ -480,7 +478,8 @@ class StockClientIT {
     }
 
     private Table plannedEvents() {
-        return StockClient.planningReader(CLUSTER.nodes().getFirst().url(), tenant).loadTable(name("events"));
+        return StockClient.planningReader(CLUSTER.nodes().getFirst().url(), tenant)
+                .loadTable(name("events"));
     }
 
     private HttpResponse<String> load(String tag) throws Exception {
