@@ -6,3 +6,5 @@
 "the cluster recovers, and its audit is clean", and two of "a credential works until it is revoked, and not a minute after".
 
 **State.** Open. The cause has not been looked for, the run has not been repeated, and there is no test.
+
+**What the log shows.** Commits stopped at a `POWER_OFF_ALL` at 3,395 s, and never resumed. In both breaches on credentials, node3 answered 404 to a key that had been revoked over two minutes earlier.
