@@ -13,6 +13,9 @@ No flipped bit in a bloom filter, an index or a statistic hid a row, among some 
 **Cause.** The audit decodes the file with Parquet's Java library, and the file is then kept byte for byte for DuckDB to read. Java forgives an unknown enum and bad UTF-8, and
 DuckDB does not. Where the converted and the logical type disagree, the audit took the converted one and DuckDB the logical one. This was read from the symptoms, and not traced in either library.
 
-**Fix.** None yet. A footer could be refused or rewritten if its two types disagree, or if it does not encode back to its own bytes.
+**Fix.** A file is refused if a column's logical and converted types disagree, since nothing tells which is right (`Annotations`). It is rewritten unless its footer and
+every page's header encode back to their own bytes, and its pages' unpacked sizes add up to the footer's. That covers unknown enums, unknown fields and bad UTF-8 without a list of them.
 
-**Test.** `DamagedFootersIT`, which is expected to fail.
+**Cost.** Each footer and header is encoded once more, which was not measured. A sound file with fields newer than Parquet's Java library is rewritten. Files that were kept earlier are not examined again.
+
+**Test.** Both tests of `DamagedFootersIT`, which failed before. The tester's flips of every bit were not run again, so a header that is changed to another valid one may still be kept.

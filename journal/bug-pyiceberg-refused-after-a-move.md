@@ -7,4 +7,6 @@ The same writes land after `mv`.
 A start on a copy now moves the ids on as a rebuild does, so each table has a gap, and `NewFileIds.requireKnown` compares the names in every new file with the table's.
 `Names.escaped` knows only how Iceberg's Java library escapes a name. PyIceberg escapes an emoji as one character, where Java escapes two. Names with spaces, accents or `²` were not affected.
 
-It is open. `FormerTypesTest#aNameAsPyIcebergEscapesItStillLandsAfterARebuild` shows it, and is expected to fail. `ColumnFit.isAlike` compares names in the same way; what that does to compaction was not tried.
+**Fix.** `EscapedNames` joins Java's two escapes into PyIceberg's one before names are compared, for commits, reads and posted files alike. The other direction is ambiguous, since a digit may follow the escape.
+
+**Test.** `FormerTypesTest#aNameAsPyIcebergEscapesItStillLandsAfterARebuild`, which failed before. The tester's script with PyIceberg itself was not run again.

@@ -3,11 +3,11 @@ package io.tallyhouse.iceberg;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.Types.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -286,9 +286,8 @@ class FormerTypesTest {
         MessageType escaped = new MessageType("t", optional(INT32).id(1).named("_x1F44D"));
         append(file(escaped)).commit();
         lake.memory.groups().saveForRebuild(1).run();
-        AppendFiles next = append(file(escaped));
 
-        KnownBug.stillFails("which the table has not had since the catalog was rebuilt", next::commit);
+        assertThatCode(append(file(escaped))::commit).doesNotThrowAnyException();
     }
 
     @Test

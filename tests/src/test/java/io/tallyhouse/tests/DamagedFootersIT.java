@@ -7,7 +7,6 @@ import com.google.common.primitives.Bytes;
 import io.tallyhouse.bench.query.PlainDuck;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.tests.harness.TestCluster;
 import java.nio.file.Files;
@@ -38,14 +37,14 @@ class DamagedFootersIT {
     void aDamagedNameOfTheSchemaStopsNoQuery() throws Exception {
         postWithWrongBit("duckdb_schema".getBytes(UTF_8), 0x80);
 
-        KnownBug.stillFails("Invalid unicode", this::assertYears);
+        assertYears();
     }
 
     @Test
     void aDamagedUnitOfTimeChangesNoValue() throws Exception {
         postWithWrongBit(MICROSECONDS, 0x10);
 
-        KnownBug.stillFails("1970", this::assertYears);
+        assertYears();
     }
 
     /** Posts a sound file, and then a copy with a wrong bit in the last byte of {@code part}. */

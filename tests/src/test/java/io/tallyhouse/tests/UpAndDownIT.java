@@ -9,6 +9,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import io.tallyhouse.node.local.PortRange;
@@ -194,6 +195,29 @@ class UpAndDownIT {
             assertThat(running(cluster)).isEmpty();
         } finally {
             Files.move(moved, directory);
+        }
+    }
+
+    @Test
+    void downDoesNotSucceedWhileNodesRunOnADirectoryThatWasSwapped() throws IOException {
+        succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
+        ClusterFile cluster = ClusterFile.read(directory);
+        Path aside = Files.move(directory, parent.resolve("aside"));
+        try {
+            Files.createDirectory(directory);
+            Files.copy(aside.resolve("node1.properties"), directory.resolve("node1.properties"));
+            Files.copy(aside.resolve("cluster.json"), directory.resolve("cluster.json"));
+
+            boolean succeeded = run("down", "--dir", directory).exitCode() == 0;
+
+            KnownBug.stillFails(
+                    "left a node running",
+                    () -> assertThat(succeeded && running(cluster).findAny().isPresent())
+                            .as("down succeeded, and left a node running")
+                            .isFalse());
+        } finally {
+            Files.move(directory, parent.resolve("restored"));
+            Files.move(aside, directory);
         }
     }
 

@@ -8,12 +8,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,7 @@ final class Names {
     record Place(int parent, String name) {
         /** The same for names that differ in case, or only by Iceberg's escaping of them in files. */
         Place folded() {
-            return new Place(parent, escaped(name).toLowerCase(Locale.ROOT));
+            return new Place(parent, EscapedNames.folded(name));
         }
     }
 
@@ -58,10 +56,6 @@ final class Names {
         Set<Name> names = new LinkedHashSet<>();
         collect(ROOT, schema.asStruct(), names);
         return names;
-    }
-
-    static String escaped(String name) {
-        return name.isEmpty() ? name : AvroSchemaUtil.makeCompatibleName(name);
     }
 
     void addAll(Schema schema) {

@@ -159,7 +159,7 @@ public final class TableColumns {
             }
             List<Name> alike = names.like(place);
             List<Name> same = alike.stream()
-                    .filter(name -> Names.escaped(name.place().name()).equals(Names.escaped(place.name())))
+                    .filter(name -> EscapedNames.of(name.place().name()).equals(EscapedNames.of(place.name())))
                     .toList();
             List<Name> holders = same.isEmpty() ? alike : same;
             if (!holders.isEmpty() && holders.stream().noneMatch(name -> name.id() == id)) {

@@ -2,6 +2,7 @@ package io.tallyhouse.data.parquet;
 
 import static io.tallyhouse.data.parquet.PostedFooter.refusal;
 
+import io.tallyhouse.data.columns.EscapedNames;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.RequestException;
@@ -16,7 +17,6 @@ import java.util.Set;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -64,6 +64,16 @@ final class ColumnFit {
 
     static ColumnFit of(List<SchemaElement> columns, TableLayout layout) {
         ColumnFit fit = new ColumnFit(layout);
+        for (SchemaElement column : columns) {
+            if (!Annotations.agree(column)) {
+                if (column.isSetType()) {
+                    throw refusal("the Parquet file is damaged: its footer gives column '%s' two types"
+                            .formatted(column.name));
+                }
+                // Old writers mislabel a map's entries, which changes no value.
+                fit.isStandard = false;
+            }
+        }
         try {
             MessageType stored = new ParquetMetadataConverter()
                     .fromParquetMetadata(new FileMetaData(1, columns, 0, List.of()))
@@ -167,8 +177,7 @@ final class ColumnFit {
 
     /** Iceberg's writers escape names. */
     private static boolean isAlike(String name, String stored) {
-        return name.equalsIgnoreCase(stored)
-                || (!name.isEmpty() && AvroSchemaUtil.makeCompatibleName(name).equalsIgnoreCase(stored));
+        return name.equalsIgnoreCase(stored) || EscapedNames.folded(name).equals(EscapedNames.folded(stored));
     }
 
     private void column(Type stored, Type identified, NestedField field, Way outer) {

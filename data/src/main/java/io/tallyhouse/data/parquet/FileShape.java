@@ -93,6 +93,7 @@ public final class FileShape {
     /** @param floats by field id, where they have been measured */
     public Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, FloatColumn> floats) {
         if (!isStandard
+                || !footer.isUnambiguous()
                 || footer.hasEmptyGroups()
                 || !footer.hasPlainValues()
                 || !footer.groups().stream().allMatch(FileShape::isWidelyRead)) {

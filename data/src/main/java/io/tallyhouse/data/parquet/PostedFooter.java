@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.tallyhouse.data.columns.BoundedThrift;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -22,7 +23,10 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
+import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * The footer of a file that a node holds in memory, checked against the file's page headers and checksums. It is safe on
@@ -53,6 +57,7 @@ public final class PostedFooter {
     private long values;
     private long pageBytes;
     private boolean hasChecksums = true;
+    private boolean isUnambiguous = true;
     private boolean hasPlainValues = true;
 
     private PostedFooter(byte[] file) {
@@ -113,6 +118,11 @@ public final class PostedFooter {
         return hasPlainValues;
     }
 
+    /** Whether nothing in the footer or the pages' headers is unknown or at odds, and so left to each reader to judge. */
+    boolean isUnambiguous() {
+        return isUnambiguous;
+    }
+
     int fileBytes() {
         return file.length;
     }
@@ -168,7 +178,7 @@ public final class PostedFooter {
     }
 
     private void read() throws TException {
-        metadata.read(BoundedThrift.of(ByteBuffer.wrap(file, pagesEnd, file.length - TRAILER_BYTES - pagesEnd)));
+        decode(bytes(pagesEnd, file.length - TRAILER_BYTES - pagesEnd), metadata);
         if (metadata.isSetEncryption_algorithm()) {
             throw refusal("the Parquet file is encrypted");
         }
@@ -236,16 +246,18 @@ public final class PostedFooter {
         pageBytes += bytes;
         require(pageBytes <= pagesEnd, "its columns overlap");
         require(
-                countValues(bytes(start, bytes)) == chunk.num_values,
+                countValues(bytes(start, bytes), chunk) == chunk.num_values,
                 "a column's pages do not add up to its count of values");
         values += chunk.num_values;
     }
 
-    private long countValues(ByteBuffer pages) throws TException {
+    private long countValues(ByteBuffer pages, ColumnMetaData chunk) throws TException {
+        long unpackedBytes = pages.remaining();
         long count = 0;
         while (pages.hasRemaining()) {
             PageHeader page = new PageHeader();
-            page.read(BoundedThrift.of(pages));
+            decode(pages, page);
+            unpackedBytes += page.uncompressed_page_size - (long) page.compressed_page_size;
             int bytes = page.compressed_page_size;
             require(
                     bytes >= 0 && bytes <= pages.remaining() && page.uncompressed_page_size >= 0,
@@ -267,7 +279,22 @@ public final class PostedFooter {
                 case INDEX_PAGE -> false;
             };
         }
+        // Parquet's Java library forgives a page that unpacks to less than it says.
+        isUnambiguous &= unpackedBytes == chunk.total_uncompressed_size;
         return count;
+    }
+
+    /** Java passes over unknown fields and enums, and mends bad UTF-8. What it has understood encodes to the same bytes. */
+    private void decode(ByteBuffer unread, TBase<?, ?> structure) throws TException {
+        int start = unread.position();
+        structure.read(BoundedThrift.of(unread));
+        ByteArrayOutputStream again = new ByteArrayOutputStream(unread.position() - start);
+        try {
+            structure.write(new TCompactProtocol(new TIOStreamTransport(again)));
+            isUnambiguous &= Arrays.equals(again.toByteArray(), 0, again.size(), file, start, unread.position());
+        } catch (TException | RuntimeException unknownPart) {
+            isUnambiguous = false;
+        }
     }
 
     static int values(PageHeader page) {

@@ -2,10 +2,14 @@ package io.tallyhouse.data.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.google.common.io.LittleEndianDataInputStream;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -20,6 +24,7 @@ import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -38,7 +43,14 @@ final class RequiredValues {
     private static final int MAX_FOOTER_BYTES = 4 << 20;
     private static final int MAX_BYTES_AT_ONCE = 64 << 20;
     private static final long MAX_BYTES = 2L << 30;
-    private static final long MAX_VALUES = 500_000_000;
+    private static final long MAX_STORED_LEVELS = 500_000_000;
+    private static final int MAX_HEADER_BYTES = 1 << 20;
+
+    /** A larger page is unpacked only as far as its levels go. SQL writes pages of 100 MB, with Zstandard. */
+    private static final int SMALL_PAGE_BYTES = 4 << 20;
+
+    /** Zstandard unpacks a block at a time. */
+    private static final int BLOCK_BYTES = 128 << 10;
 
     /** The footer's length and the magic number. */
     private static final int TRAILER_BYTES = 8;
@@ -48,7 +60,7 @@ final class RequiredValues {
 
     private final Map<List<String>, Witness> witnesses = new HashMap<>();
     private long bytesRead;
-    private long valuesRead;
+    private long levelsRead;
 
     /**
      * @param file has the table's field ids
@@ -99,7 +111,9 @@ final class RequiredValues {
                     ColumnMetaData chunk = stored.meta_data;
                     Witness witness = witnesses.get(chunk.path_in_schema);
                     if (witness != null && mayHaveNulls(chunk)) {
-                        ByteBuffer pages = read(store, object, StoredFile.start(chunk), chunk.total_compressed_size);
+                        ChunkWindow pages = new ChunkWindow(
+                                chunk.total_compressed_size,
+                                (offset, length) -> read(store, object, StoredFile.start(chunk) + offset, length));
                         checkPages(pages, chunk, witness, codecs);
                     }
                 }
@@ -114,49 +128,71 @@ final class RequiredValues {
                 && !(chunk.isSetStatistics() && chunk.statistics.isSetNull_count() && chunk.statistics.null_count == 0);
     }
 
-    private void checkPages(ByteBuffer pages, ColumnMetaData chunk, Witness witness, PageCodecs codecs)
+    private void checkPages(ChunkWindow pages, ColumnMetaData chunk, Witness witness, PageCodecs codecs)
             throws IOException {
         int width = BytesUtils.getWidthFromMaxInt(witness.column().getMaxDefinitionLevel());
         IntConsumer check = level -> {
+            requireSmall(++levelsRead <= MAX_STORED_LEVELS);
             String field = witness.required().get(level);
             checkArgument(field == null, "the required column %s has nulls", field);
         };
-        for (long left = chunk.num_values; left > 0; ) {
-            PageHeader header = StoredFile.decode(pages, new PageHeader());
-            ByteBuffer body = next(pages, header.compressed_page_size);
+        for (long left = chunk.num_values, offset = 0; left > 0; ) {
+            ByteBuffer ahead = pages.upTo(offset, MAX_HEADER_BYTES);
+            PageHeader header = StoredFile.decode(ahead, new PageHeader());
+            offset += ahead.position();
             int values = PostedFooter.values(header);
-            checkArgument(values >= 0, "a page's count of values is negative");
+            checkArgument(values >= 0 && header.compressed_page_size >= 0, "a page's size is negative");
             if (values > 0) {
-                valuesRead += values;
-                requireSmall(valuesRead <= MAX_VALUES);
-                forEachLevel(levels(header, body, chunk, witness.column(), codecs), width, values, check);
+                forEachLevel(
+                        levels(header, pages, offset, chunk.codec, witness.column(), codecs), width, values, check);
             }
+            offset += header.compressed_page_size;
             left -= values;
         }
     }
 
     private ByteBuffer levels(
-            PageHeader header, ByteBuffer body, ColumnMetaData chunk, ColumnDescriptor column, PageCodecs codecs)
+            PageHeader header,
+            ChunkWindow pages,
+            long offset,
+            CompressionCodec codec,
+            ColumnDescriptor column,
+            PageCodecs codecs)
             throws IOException {
         if (header.type == PageType.DATA_PAGE_V2) {
             DataPageHeaderV2 page = header.data_page_header_v2;
-            return body.slice(page.repetition_levels_byte_length, page.definition_levels_byte_length);
+            int skipped = page.repetition_levels_byte_length;
+            int length = page.definition_levels_byte_length;
+            checkArgument(
+                    skipped >= 0 && (long) skipped + length <= header.compressed_page_size, "its levels are damaged");
+            return pages.exactly(offset + skipped, length);
         }
         DataPageHeader page = header.data_page_header;
-        count(header.uncompressed_page_size);
-        ByteBuffer plain = codecs.decompress(chunk.codec, body, header.uncompressed_page_size)
-                .toInputStream()
-                .slice(header.uncompressed_page_size)
-                .order(ByteOrder.LITTLE_ENDIAN);
-        if (column.getMaxRepetitionLevel() > 0) {
-            var _ = nextLevels(plain, page.repetition_level_encoding);
+        boolean isLarge = codec == CompressionCodec.ZSTD && header.uncompressed_page_size > SMALL_PAGE_BYTES;
+        count(isLarge ? BLOCK_BYTES : header.uncompressed_page_size);
+        try (InputStream plain = isLarge
+                ? new ZstdInputStreamNoFinalizer(
+                        pages.stream(offset, header.compressed_page_size), RecyclingBufferPool.INSTANCE)
+                : codecs.decompress(
+                                codec,
+                                pages.exactly(offset, header.compressed_page_size),
+                                header.uncompressed_page_size)
+                        .toInputStream()) {
+            if (column.getMaxRepetitionLevel() > 0) {
+                var _ = nextLevels(plain, page.repetition_level_encoding);
+            }
+            return nextLevels(plain, page.definition_level_encoding);
         }
-        return nextLevels(plain, page.definition_level_encoding);
     }
 
-    private static ByteBuffer nextLevels(ByteBuffer page, Encoding encoding) {
+    private ByteBuffer nextLevels(InputStream page, Encoding encoding) throws IOException {
         checkArgument(encoding == Encoding.RLE, "its nulls are encoded as %s, which is not supported", encoding);
-        return next(page, page.getInt());
+        LittleEndianDataInputStream in = new LittleEndianDataInputStream(page);
+        int length = in.readInt();
+        count(length);
+        byte[] levels = new byte[length];
+        in.readFully(levels);
+        return ByteBuffer.wrap(levels);
     }
 
     /** Parquet's own decoder allocates whatever a run says, and takes a step for each of its values. */
@@ -183,12 +219,6 @@ final class RequiredValues {
                 bitCount -= width;
             }
         }
-    }
-
-    private static ByteBuffer next(ByteBuffer bytes, int length) {
-        ByteBuffer part = bytes.slice(bytes.position(), length);
-        bytes.position(bytes.position() + length);
-        return part;
     }
 
     private ByteBuffer read(ObjectStore store, StoredObject object, long offset, long length) {

@@ -5,7 +5,6 @@ import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -182,8 +181,17 @@ class SqlCornersIT extends SqlTest {
         run("CREATE TABLE t AS SELECT 'a' AS id");
         run("CREATE OR REPLACE TABLE t (id BIGINT, tags TEXT[] NOT NULL)");
 
-        KnownBug.stillFails("too large to be searched for nulls", () -> run("""
+        run("""
                 INSERT INTO t SELECT range, CASE WHEN range = 5 THEN [] ELSE [range || repeat('x', 700)] END
-                FROM range(120000)"""));
+                FROM range(120000)""");
+        // These do not compress to under 64 MiB.
+        run("""
+                INSERT INTO t SELECT range, CASE WHEN range = 5 THEN []
+                    ELSE [array_to_string(list_transform(range(20), lambda n: sha256(range || '-' || n)), '')] END
+                FROM range(120000)""");
+        run("UPDATE t SET id = -1 WHERE id = 7");
+        run("DELETE FROM t WHERE id = 8");
+
+        assertRows("SELECT count(*) FROM t WHERE id <> 7", "239998");
     }
 }
