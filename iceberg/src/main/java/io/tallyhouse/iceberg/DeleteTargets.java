@@ -6,8 +6,10 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Finds the data files of a snapshot that some delete files apply to, whether or not the snapshot has those. */
@@ -16,28 +18,50 @@ public record DeleteTargets(Function<FileScan, FilePage> files, long snapshotId)
 
     /** Passes each data file, without its statistics, and those of the deletes that apply to it. */
     public void forEach(List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {
+        forEach(wholeSnapshot().setWithoutStatistics(true).build(), deletes, action);
+    }
+
+    public void forEachWithStatistics(List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {
+        forEach(wholeSnapshot().build(), deletes, action);
+    }
+
+    /** Those that the snapshot has, with their statistics. */
+    public List<FileEntry> equalityDeletes() {
+        List<FileEntry> found = new ArrayList<>();
+        list(wholeSnapshot().setDataAddedAfter(snapshotId), file -> {
+            if (file.getKind() == FileKind.EQUALITY_DELETES) {
+                found.add(file);
+            }
+        });
+        return found;
+    }
+
+    private void forEach(FileScan whole, List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {
         DeleteIndex<FileEntry> index = new DeleteIndex<>(Function.identity());
         deletes.forEach(index::add);
-        for (FileScan.Builder scan : scans(deletes)) {
-            do {
-                FilePage page = files.apply(scan.build());
-                for (FileEntry file : page.getFilesList()) {
-                    List<FileEntry> applying = file.getKind() == FileKind.DATA ? index.applyingTo(file) : List.of();
-                    if (!applying.isEmpty()) {
-                        action.accept(file, applying);
-                    }
+        for (FileScan.Builder scan : scans(whole, deletes)) {
+            list(scan, file -> {
+                List<FileEntry> applying = file.getKind() == FileKind.DATA ? index.applyingTo(file) : List.of();
+                if (!applying.isEmpty()) {
+                    action.accept(file, applying);
                 }
-                scan.setPageToken(page.getNextPageToken());
-            } while (!scan.getPageToken().isEmpty());
+            });
         }
     }
 
-    private List<FileScan.Builder> scans(List<FileEntry> deletes) {
-        FileScan whole = FileScan.newBuilder()
-                .setSnapshotId(snapshotId)
-                .setWithoutStatistics(true)
-                .setLimit(PAGE_FILES)
-                .build();
+    private void list(FileScan.Builder scan, Consumer<FileEntry> action) {
+        do {
+            FilePage page = files.apply(scan.build());
+            page.getFilesList().forEach(action);
+            scan.setPageToken(page.getNextPageToken());
+        } while (!scan.getPageToken().isEmpty());
+    }
+
+    private FileScan.Builder wholeSnapshot() {
+        return FileScan.newBuilder().setSnapshotId(snapshotId).setLimit(PAGE_FILES);
+    }
+
+    private static List<FileScan.Builder> scans(FileScan whole, List<FileEntry> deletes) {
         return deletes.stream().anyMatch(DeleteScope::isTableWide)
                 ? List.of(whole.toBuilder())
                 : deletes.stream()

@@ -86,8 +86,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
 
     Response commit(Request request) {
         ReplacementCookie cookie = new ReplacementCookie(request);
-        CommitRequest commit =
-                CommitRequest.of(Bodies.update(request), request.requestKey()).afterLoading(cookie.loadedSnapshotId());
+        CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
+                .afterLoading(cookie.loadedSnapshotId())
+                .sentBy(request.header("X-Client-Version").orElse(""));
         if (!commit.replacesAnyHead() && !commit.createsTable()) {
             return apply(request, commit);
         }

@@ -29,17 +29,19 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
  * An engine's commit, with what can be told about it without looking at the table.
  *
  * @param loadedId the snapshot at which the sender's last replacement of the table began, if that is known
+ * @param appliesEqualityDeletes whether the sender does so to the rows that it copies
  */
 public record CommitRequest(
         List<UpdateRequirement> requirements,
         List<MetadataUpdate> updates,
         List<RequestKey> keys,
-        Optional<Long> loadedId) {
+        Optional<Long> loadedId,
+        boolean appliesEqualityDeletes) {
     private static final int MAX_UPDATES = 100_000;
     private static final int MAX_SNAPSHOTS = 100;
 
     public CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
-        this(requirements, updates, keys, Optional.empty());
+        this(requirements, updates, keys, Optional.empty(), true);
     }
 
     /**
@@ -64,7 +66,12 @@ public record CommitRequest(
     }
 
     public CommitRequest afterLoading(Optional<Long> snapshotId) {
-        return new CommitRequest(requirements, updates, keys, snapshotId);
+        return new CommitRequest(requirements, updates, keys, snapshotId, appliesEqualityDeletes);
+    }
+
+    /** @param clientVersion the name and version of the sender's library */
+    public CommitRequest sentBy(String clientVersion) {
+        return new CommitRequest(requirements, updates, keys, loadedId, !clientVersion.startsWith("PyIceberg"));
     }
 
     public boolean createsTable() {

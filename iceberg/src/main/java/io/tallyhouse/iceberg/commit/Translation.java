@@ -99,6 +99,10 @@ final class Translation {
                         .forEach(draft -> ofNulls.keepThoseThatApply(draft, diff.formerDeletes()));
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
+            if (!request.appliesEqualityDeletes()) {
+                new UnappliedDeletes(tables, listing, layout.schema())
+                        .requireNoneIsCopiedOver(commit.getSnapshotsList());
+            }
         }
         if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());
