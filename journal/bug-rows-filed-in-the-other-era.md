@@ -47,4 +47,4 @@ One turn later it planned one, each table had one `replace`, SQL gave the same r
 
 An engine misses these rows until that turn, and for good in earlier snapshots. `MixedErasTest#soDoesAnEngineThatReadsManifests` shows such a snapshot, and is expected to fail.
 The changelog's `UPDATE` is still needed for an integer whose `truncate` overflowed, an hour that wrapped around as in Java's library, a file with no bounds or with rows of over 16 partitions, and a table whose compaction is off.
-A table whose edits overtake every attempt is tried again each quarter of an hour. An equality delete that is sent after the move under the row's former partition misses it, as it does after that `UPDATE`.
+A table whose edits overtake every attempt is tried again each quarter of an hour. An equality delete under the row's former partition still misses it if the move was that `UPDATE` or an engine's rewrite, or if an engine sends the delete, since its commit does not say what it read.

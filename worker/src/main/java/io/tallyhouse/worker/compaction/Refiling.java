@@ -90,7 +90,7 @@ final class Refiling {
         }
         boolean isDone = new Split(job, file)
                 .write(misfiling, files.deletes())
-                .map(move -> move.commitUnlessEdited(job))
+                .map(move -> move.commitRefiling(job))
                 .orElse(true);
         return isDone ? Outcome.SETTLED : Outcome.UNSETTLED;
     }

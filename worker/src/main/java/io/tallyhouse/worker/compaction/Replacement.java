@@ -24,10 +24,14 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
         return commit(job, Commit.newBuilder().setReadSnapshotId(readSnapshot));
     }
 
-    /** For rows that change their partition, which later equality deletes would not follow. It lands over appends. */
-    boolean commitUnlessEdited(Job job) {
+    /** For rows that change their partition, which equality deletes would not follow. It lands over appends. */
+    boolean commitRefiling(Job job) {
         return commit(
-                job, Commit.newBuilder().setReadSnapshotId(job.snapshotId()).setUneditedSince(job.snapshotId()));
+                job,
+                Commit.newBuilder()
+                        .setReadSnapshotId(job.snapshotId())
+                        .setUneditedSince(job.snapshotId())
+                        .setRefilesRows(true));
     }
 
     private boolean commit(Job job, Commit.Builder terms) {

@@ -3,12 +3,16 @@ package io.tallyhouse.worker.compaction;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
@@ -112,6 +116,29 @@ class RefilingTest {
     }
 
     @Test
+    void aDeleteThatTheMoveOvertookIsRefused() {
+        append(44, BC, AD);
+        FileEntry prepared = deletesUnder(44, 0);
+
+        maintain();
+
+        assertLosesToTheMove(1, prepared);
+        deleteUnder(-43, 0);
+        assertThat(table.ids()).containsExactly(1L);
+    }
+
+    @Test
+    void soIsOneThatARestoreOfTheMisfiledRowsOvertook() {
+        append(44, BC, AD);
+        maintain();
+        FileEntry prepared = deletesUnder(-43, 0);
+
+        warehouse.catalog.commits().restore(table.ref, 1, List.of());
+
+        assertLosesToTheMove(2, prepared);
+    }
+
+    @Test
     void rowsStayWhereIcebergsLibraryOrAWriterOfOrdinaryTimesFiledThem() {
         OffsetDateTime filedEarly = OffsetDateTime.parse("1960-01-01T00:00:00.999999Z");
         append(1959, filedEarly);
@@ -138,10 +165,22 @@ class RefilingTest {
                                         .get(0, Integer.class)));
     }
 
+    private void assertLosesToTheMove(long readSnapshot, FileEntry deletes) {
+        assertThatThrownBy(() -> table.commit(readSnapshot, Operation.DELETE, List.of(deletes), List.of()))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.CONFLICT))
+                .hasMessageContaining("may have moved");
+    }
+
     private void deleteUnder(int year, long id) {
+        table.delete(deletesUnder(year, id));
+    }
+
+    private FileEntry deletesUnder(int year, long id) {
         Schema key = SCHEMA.select("id");
-        table.delete(table.writer.inPartition(
-                year - 1970, table.writer.equalityDeletes(key, List.of(TestTable.record(key.asStruct(), id)))));
+        return table.writer.inPartition(
+                year - 1970, table.writer.equalityDeletes(key, List.of(TestTable.record(key.asStruct(), id))));
     }
 
     /** The rows' ids count from 0. */

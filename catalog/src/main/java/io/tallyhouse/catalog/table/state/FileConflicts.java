@@ -73,7 +73,7 @@ final class FileConflicts {
                 && !file.getPartition().isEmpty()
                 && Upgrades.isNewCommand(table)
                 && rowsMayHaveMoved()) {
-            throw conflict("rows that it deletes may have moved to another partition spec");
+            throw conflict("rows that it deletes may have moved to another partition spec or partition");
         }
         if (file.getKind() == FileKind.POSITION_DELETES
                 && file.getReferencedPath().isEmpty()) {
@@ -90,7 +90,8 @@ final class FileConflicts {
     /** A restore undoes a move by reviving the rows' former file, or only by removing the deletes that hid them there. */
     private boolean rowsMayHaveMoved() {
         return Math.max(table.row.getLastMove(), Upgrades.lastEarlierSnapshot(table)) > readSnapshot
-                || (table.row.getLastUndelete() > readSnapshot && DefinitionVersions.hasHadSeveralSpecs(table));
+                || (table.row.getLastUndelete() > readSnapshot
+                        && (table.row.getLastMove() > 0 || DefinitionVersions.hasHadSeveralSpecs(table)));
     }
 
     /** @param live the head's file at that path, if it has one */

@@ -217,10 +217,12 @@ final class Landing {
         tail.drop(fromTail);
     }
 
-    /** An equality delete for the entry's partition would miss the rows that go on in a file of another spec. */
+    /** An equality delete for the entry's partition would miss the rows that go on in another spec or partition. */
     private void noteRowsLeaving(byte[] entryKey, int step) {
         if (EntryKeys.isPartitioned(entryKey)
-                && header.getAddedDataSpecsList().stream().anyMatch(spec -> spec != EntryKeys.specId(entryKey))) {
+                && (commit.getRefilesRows()
+                        || header.getAddedDataSpecsList().stream()
+                                .anyMatch(spec -> spec != EntryKeys.specId(entryKey)))) {
             table.row.setLastMove(Math.max(table.row.getLastMove(), firstSnapshot + step));
         }
     }
