@@ -4,13 +4,15 @@ import datetime
 import decimal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import Any
 
 import pyarrow as pa
 import pytest
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, NamespaceNotEmptyError
 from pyiceberg.transforms import IdentityTransform
 
-from tenants import NAMESPACE, NativeTable, ids_in, rows
+from pyiceberg_child import CHECKS
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in, rows
 
 MOMENT = datetime.datetime(2027, 1, 5, 12, 30, 1, 5)
 PARTITION_VALUES = {
@@ -142,6 +144,30 @@ def test_works_with_its_other_modes(table: NativeTable, option: dict[str, str]) 
     table.tenant.pyiceberg(**option).load_table(table.identifier).append(rows(2, 3))
 
     assert ids_in(table.tenant.pyiceberg(**option).load_table(table.identifier), row_filter="id < 3") == [1, 2]
+
+
+@pytest.mark.parametrize("kind", ["timestamp", "timestamptz"])
+def test_a_planned_scan_takes_a_datetime_for_the_instant_that_it_names(tenant: Tenant, kind: str) -> None:
+    """PyIceberg converts it to UTC, and sends it without a zone."""
+    zone = datetime.timezone(datetime.timedelta(hours=5)) if kind == "timestamptz" else None
+    times: list[Any] = [MOMENT.replace(tzinfo=zone) + datetime.timedelta(microseconds=one) for one in range(3)]
+    schema = pa.schema([("id", pa.int64()), ("at", PARTITION_VALUES[kind][0])])
+    created = tenant.pyiceberg().create_table(f"{NAMESPACE}.timed", schema, properties={"compaction.enabled": "false"})
+    for one, at in enumerate(times):
+        created.append(pa.table([[one], [at]], schema))
+    planned = tenant.pyiceberg(**{"rest-scan-planning-enabled": "true"}).load_table(f"{NAMESPACE}.timed")
+
+    for check, argument, ids in [
+        ("eq", times[1], [1]),
+        ("gt-eq", times[1], [1, 2]),
+        ("lt", times[1], [0]),
+        ("in", [times[0], times[2]], [0, 2]),
+        ("eq", times[1].isoformat(), [1]),
+    ]:
+        for name in ("at", "AT"):
+            scan = {"row_filter": CHECKS[check](name, argument), "case_sensitive": name == "at"}
+            assert ids_in(planned, **scan) == ids
+            assert len(list(planned.scan(**scan).plan_files())) == len(ids)
 
 
 def test_racing_writers_land_each_row_once(table: NativeTable) -> None:
