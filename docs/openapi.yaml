@@ -559,7 +559,7 @@ paths:
         - $ref: '#/components/parameters/expected-uuid'
         - name: trust-footer
           in: query
-          description: The writer vouches for the file's statistics, so it is not decoded if every page has a checksum
+          description: The writer vouches for the file's statistics, so it is not decoded if every page has a checksum and no bound may leave a NaN out
           schema: {type: boolean, default: false}
       requestBody:
         required: true

@@ -1,5 +1,6 @@
 """A tenant and its tables, reached through the HTTP routes alone."""
 
+import io
 import uuid
 from typing import Any
 
@@ -35,6 +36,16 @@ def rows(*ids: int) -> Any:
 
 def ids_in(table: Table, **scan: Any) -> list[int]:
     return sorted(table.scan(**scan).to_arrow()["id"].to_pylist())
+
+
+def parquet(table: Any, **options: Any) -> bytes:
+    file = io.BytesIO()
+    pq.write_table(table, file, **options)
+    return file.getvalue()
+
+
+def stored(table: Table) -> list[bytes]:
+    return [table.io.new_input(task.file.file_path).open().read() for task in table.refresh().scan().plan_files()]
 
 
 def _call(method: str, url: str, token: str | None, **options: Any) -> Any:

@@ -1,18 +1,16 @@
 """Files that pyarrow writes, posted in one call and read back by stock PyIceberg."""
 
-import io
 import struct
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.table import Table
 
-from tenants import NAMESPACE, NativeTable, Tenant, ids_in, rows
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows, stored
 
 SCHEMA = pa.schema(
     [
@@ -51,18 +49,8 @@ ROWS: list[dict[str, Any]] = [
 PLAIN_FLAGS: dict[str, Any] = {"use_dictionary": ["text"], "column_encoding": {"flag": "PLAIN"}}
 
 
-def parquet(table: Any, **options: Any) -> bytes:
-    file = io.BytesIO()
-    pq.write_table(table, file, **options)
-    return file.getvalue()
-
-
 def post(tenant: Tenant, file: bytes) -> Any:
     return tenant.call("POST", f"namespaces/{NAMESPACE}/tables/wide/files", data=file)
-
-
-def stored(table: Table) -> list[bytes]:
-    return [table.io.new_input(task.file.file_path).open().read() for task in table.refresh().scan().plan_files()]
 
 
 @pytest.fixture
@@ -138,7 +126,10 @@ def test_a_bound_of_zero_has_its_true_sign_or_is_left_out(
     table = pa.Table.from_pylist([{"id": 1, "ratio": zero}], schema_to_pyarrow(wide.schema()))
     path = f"namespaces/{NAMESPACE}/tables/wide/files?trust-footer={str(is_trusted).lower()}"
 
-    tenant.call("POST", path, data=parquet(table, write_page_checksum=True))
+    # Only Java's writers are trusted with the bounds of a float.
+    file = parquet(table, write_page_checksum=True).replace(b"parquet-cpp-arrow", b"parquet-mr (mock)")
+
+    tenant.call("POST", path, data=file)
 
     [task] = wide.refresh().scan().plan_files()
     ratio = wide.schema().find_field("ratio").field_id

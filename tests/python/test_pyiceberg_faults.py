@@ -169,6 +169,19 @@ def test_tells_the_zeros_apart_in_a_set(table_of: MakeTable) -> None:
     assert found(table, check("in", [0.0, 1.0])) == []
 
 
+def test_misses_a_nan_in_its_own_file_whose_other_values_are_equal(table_of: MakeTable) -> None:
+    """Arrow writes bounds that leave the NaN out, and then takes the column for a constant."""
+    table = table_of(types.DoubleType())
+    for others in ([1.5], [1.5, 1.5], [0.0, -0.0]):
+        append(table, [{"c": value} for value in ["NaN", *others]])
+    is_nan = {"type": "is-nan", "term": "c"}
+    assert len(plan(table, is_nan)) == 3
+    assert found(table, is_nan) == []
+    for unlike in ([], [1.5, 2.5], [1.5, None]):
+        append(table, [{"c": value} for value in ["NaN", *unlike]])
+    assert found(table, is_nan) == ["NaN"] * 3
+
+
 def test_hashes_a_byte_too_many_of_some_negative_decimals() -> None:
     assert decimal_to_bytes(Decimal(-128)) == b"\xff\x80"
 

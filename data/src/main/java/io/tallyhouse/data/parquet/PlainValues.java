@@ -42,6 +42,15 @@ record PlainValues(SchemaElement stored, Type type) {
         };
     }
 
+    /** @param bound of a float or a double */
+    boolean isNan(ByteBuffer bound) {
+        return isValue(bound)
+                && Double.isNaN(
+                        bound.remaining() == Float.BYTES
+                                ? little(bound).getFloat()
+                                : little(bound).getDouble());
+    }
+
     /** The two zeros are equal. So is a NaN to anything, since readers take it for no bound. */
     int compare(ByteBuffer left, ByteBuffer right) {
         return switch (stored.type) {

@@ -22,6 +22,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TException;
@@ -59,6 +60,7 @@ public final class PostedFooter {
     private boolean hasChecksums = true;
     private boolean isUnambiguous = true;
     private boolean hasPlainValues = true;
+    private boolean hasBoundedFloats;
 
     private PostedFooter(byte[] file) {
         this.file = file;
@@ -101,6 +103,11 @@ public final class PostedFooter {
     /** Whether every page has a checksum. Otherwise only decoding can show that they are sound. */
     public boolean hasChecksums() {
         return hasChecksums;
+    }
+
+    /** Whether only decoding can show that no bound leaves a NaN out. Java's writers make a NaN the upper bound. */
+    public boolean mayHideNans() {
+        return hasBoundedFloats && !(metadata.isSetCreated_by() && metadata.created_by.startsWith("parquet-mr "));
     }
 
     /** What the writer has noted in the footer under a key. */
@@ -249,6 +256,10 @@ public final class PostedFooter {
                 countValues(bytes(start, bytes), chunk) == chunk.num_values,
                 "a column's pages do not add up to its count of values");
         values += chunk.num_values;
+        hasBoundedFloats |= (leaf.type == Type.FLOAT || leaf.type == Type.DOUBLE)
+                && (place.isSetColumn_index_offset()
+                        || (chunk.isSetStatistics()
+                                && (chunk.statistics.isSetMax_value() || chunk.statistics.isSetMax())));
     }
 
     private long countValues(ByteBuffer pages, ColumnMetaData chunk) throws TException {

@@ -9,7 +9,7 @@ final class Tally {
     private final PlainValues order;
     private long nulls;
     private long missingLists;
-    private boolean hasValue;
+    private boolean hasNan;
     private @Nullable ByteBuffer least;
     private @Nullable ByteBuffer greatest;
 
@@ -27,11 +27,10 @@ final class Tally {
     }
 
     void addNan() {
-        hasValue = true;
+        hasNan = true;
     }
 
     void add(ByteBuffer value) {
-        hasValue = true;
         if (least == null || order.compare(value, least) < 0) {
             least = value;
         }
@@ -43,7 +42,7 @@ final class Tally {
     void add(Tally part) {
         nulls += part.nulls;
         missingLists += part.missingLists;
-        hasValue |= part.hasValue;
+        hasNan |= part.hasNan;
         if (part.least != null && part.greatest != null) {
             add(part.least);
             add(part.greatest);
@@ -51,7 +50,7 @@ final class Tally {
     }
 
     boolean hasValue() {
-        return hasValue;
+        return hasNan || least != null;
     }
 
     /** Some readers use the older bounds, one bound alone, or bounds whose order the footer does not name. */
@@ -70,8 +69,9 @@ final class Tally {
         return count < 0 || (count >= nulls && count <= nulls + missingLists);
     }
 
+    /** Parquet lets bounds leave NaNs out, but Arrow and DuckDB then judge a NaN as if it lay between them. */
     boolean isWithin(@Nullable ByteBuffer lower, @Nullable ByteBuffer upper) {
-        return isAtMost(lower, least) && isAtMost(greatest, upper);
+        return isAtMost(lower, least) && isAtMost(greatest, upper) && (!hasNan || upper == null || order.isNan(upper));
     }
 
     /** True if either is missing. */

@@ -40,7 +40,7 @@ final class PostedFiles implements AutoCloseable {
         }
     }
 
-    private record Described(DataFile file, boolean hasChecksums) {}
+    private record Described(DataFile file, boolean mayBeTrusted) {}
 
     private final Cache<Columns, FileShape> shapes = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -68,8 +68,8 @@ final class PostedFiles implements AutoCloseable {
                         footer -> shape(table, layout, footer)
                                 .describe(footer, location)
                                 .filter(_ -> ArrowHints.arePlain(footer))
-                                .map(file -> new Described(file, footer.hasChecksums())))
-                .flatMap(described -> trustFooter && described.hasChecksums()
+                                .map(file -> new Described(file, footer.hasChecksums() && !footer.mayHideNans())))
+                .flatMap(described -> trustFooter && described.mayBeTrusted()
                         ? Optional.of(described.file())
                         : rewriters.run(table.tenant(), memory -> audit(table, layout, content, location, memory)))
                 .map(file -> new NewObject(FileEntries.of(table, layout, file), content));

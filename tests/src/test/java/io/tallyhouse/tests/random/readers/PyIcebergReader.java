@@ -40,7 +40,10 @@ record PyIcebergReader(Subject subject, Listing listing, Depth depth) implements
     public boolean isUndecided(Filter filter, Row row) {
         // A scan binds the filter to each file's own schema too.
         return PyIcebergLimits.isUndecided(
-                filter, row, column -> (depth == Depth.SCAN ? subject.firstField(column) : column.field()).required());
+                filter,
+                row,
+                column -> (depth == Depth.SCAN ? subject.firstField(column) : column.field()).required(),
+                column -> depth == Depth.SCAN && PyIcebergLimits.hidesNan(subject, listing, row, column));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tallyhouse.tests.random.subject;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Table;
@@ -45,6 +46,11 @@ public final class FileContents {
         return Lists.transform(read(data, ids), record -> record.get(0, Long.class));
     }
 
+    /** Of the writers here only PyIceberg uses Arrow, which names itself in the footer. */
+    public boolean isByPyIceberg(StoredFile data) {
+        return new String(bytes(data), ISO_8859_1).contains("parquet-cpp-arrow version");
+    }
+
     public void remember(String path, EqualityDelete delete) {
         equalityDeletes.put(path, delete);
     }
@@ -72,10 +78,8 @@ public final class FileContents {
     }
 
     private List<Record> read(StoredFile file, Schema columns) {
-        return records.computeIfAbsent(file.path(), path -> {
-            byte[] bytes = table.storage()
-                    .read(path, 0, file.json().required("file-size-in-bytes").asInt());
-            try (CloseableIterable<Record> rows = Parquet.read(new InMemoryInputFile(bytes))
+        return records.computeIfAbsent(file.path(), _ -> {
+            try (CloseableIterable<Record> rows = Parquet.read(new InMemoryInputFile(bytes(file)))
                     .project(columns)
                     .withNameMapping(MappingUtil.create(columns))
                     .createReaderFunc(stored -> GenericParquetReaders.buildReader(columns, byName(stored, columns)))
@@ -85,6 +89,11 @@ public final class FileContents {
                 throw new UncheckedIOException(unreadable);
             }
         });
+    }
+
+    private byte[] bytes(StoredFile file) {
+        return table.storage()
+                .read(file.path(), 0, file.json().required("file-size-in-bytes").asInt());
     }
 
     /** A file may have no field ids, and these columns never change their names. */

@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -133,9 +134,32 @@ public final class PyIcebergLimits {
      * Whether the row's fate hangs on a check that PyIceberg's evaluators answer in different ways.
      *
      * @param isRequired by the schema to which it binds the filter
+     * @param hidesNan whether it misses the row's NaN in a column
      */
-    public static boolean isUndecided(Filter filter, Row row, Predicate<Column> isRequired) {
-        return keeps(filter, row, isRequired, false, true) != keeps(filter, row, isRequired, false, false);
+    public static boolean isUndecided(
+            Filter filter, Row row, Predicate<Column> isRequired, Predicate<Column> hidesNan) {
+        BiPredicate<Filter.Check, Boolean> doubts = (check, negated) -> isInDoubt(check, row, isRequired, negated)
+                || ((check.op() == Filter.Op.IS_NAN || check.op() == Filter.Op.NOT_NAN)
+                        && Values.isNaN(check.column().of(row))
+                        && hidesNan.test(check.column()));
+        return keeps(filter, row, doubts, false, true) != keeps(filter, row, doubts, false, false);
+    }
+
+    /** Whether PyIceberg wrote the row's file, and the column there has just one value beside its NaNs, and no null. */
+    public static boolean hidesNan(Subject subject, Listing listing, Row row, Column column) {
+        return listing.data().stream()
+                .filter(file -> subject.files().ids(file).contains(row.id()))
+                .filter(subject.files()::isByPyIceberg)
+                .anyMatch(file -> isOneNumber(subject.files().rows(subject.contents(), file, List.of()).stream()
+                        .map(column::of)
+                        .filter(value -> !Values.isNaN(value))
+                        .toList()));
+    }
+
+    private static boolean isOneNumber(List<Object> values) {
+        return !values.isEmpty()
+                && values.stream()
+                        .allMatch(value -> value instanceof Double real && real == (double) values.getFirst());
     }
 
     private static Object emptied(Type type, Object value) {
@@ -201,11 +225,11 @@ public final class PyIcebergLimits {
     }
 
     private static boolean keeps(
-            Filter filter, Row row, Predicate<Column> isRequired, boolean negated, boolean inDoubt) {
+            Filter filter, Row row, BiPredicate<Filter.Check, Boolean> doubts, boolean negated, boolean inDoubt) {
         Stream<Boolean> parts = filter.parts().stream()
-                .map(part -> keeps(part, row, isRequired, negated != filter instanceof Filter.Not, inDoubt));
+                .map(part -> keeps(part, row, doubts, negated != filter instanceof Filter.Not, inDoubt));
         return switch (filter) {
-            case Filter.Check check when isInDoubt(check, row, isRequired, negated) -> inDoubt;
+            case Filter.Check check when doubts.test(check, negated) -> inDoubt;
             case Filter.Check _, Filter.All _ ->
                 Logic.EXPRESSIONS.keeps(negated ? new Filter.Not(filter) : filter, row);
             default ->
