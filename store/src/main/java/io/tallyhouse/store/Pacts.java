@@ -54,12 +54,13 @@ final class Pacts {
                 .forEach(theirs -> {
                     boolean settled = report.getStanding() == Standing.CURRENT
                             || find(own, witness, theirs.getAbsentee())
-                                    .filter(Pacts::isSettled)
+                                    .filter(ours -> isSettled(ours) || areOfOnePact(ours, theirs))
                                     .isPresent();
                     halves.add(theirs.toBuilder()
                             .setPartner(witness)
                             .setStage(settled ? Pact.Stage.SETTLED : Pact.Stage.BEGUN)
                             .setSince(now)
+                            .clearPartnerSince()
                             .build());
                 }));
         return halves;
@@ -68,6 +69,17 @@ final class Pacts {
     /** Whether a node with this report has every decision of the groups that it shares with both of the others. */
     static boolean covers(Report report, String one, String other) {
         return involving(report.getPactsList(), one, other).anyMatch(Pacts::isSettled);
+    }
+
+    /**
+     * Whether this disk and the witness's have every such decision between them, though neither half may be settled.
+     * Each has its votes from before its half. Every later decision has a vote of both, so one may be an old copy.
+     */
+    static boolean coverTogether(String self, List<Pact> own, String witness, Report report, String absentee) {
+        return find(own, witness, absentee)
+                .flatMap(ours ->
+                        find(report.getPactsList(), self, absentee).filter(theirs -> areOfOnePact(ours, theirs)))
+                .isPresent();
     }
 
     /** Takes every step that needs no more than the latest answers. */
@@ -103,11 +115,10 @@ final class Pacts {
     void settle() {
         for (Pact pact : own()) {
             RollCall.Answer answer = rollCall.answers().get(pact.getPartner());
-            if (pact.getStage() == Pact.Stage.BEGUN
-                    && answer != null
-                    && isCurrentSince(answer, pact)
-                    && theirHalf(pact, answer.report()).filter(Pacts::isInForce).isPresent()) {
-                settle(pact, answer.report());
+            if (pact.getStage() == Pact.Stage.BEGUN && answer != null && isCurrentSince(answer, pact)) {
+                theirHalf(pact, answer.report())
+                        .filter(Pacts::isInForce)
+                        .ifPresent(theirs -> settle(pact, theirs, answer.report()));
             }
         }
     }
@@ -188,7 +199,12 @@ final class Pacts {
         }
     }
 
-    private void settle(Pact pact, Report before) {
+    private void settle(Pact begun, Pact theirs, Report before) {
+        // First, since a laggard copies for long, and the pair must outlive a reboot meanwhile.
+        Pact pact = begun.toBuilder().setPartnerSince(theirs.getSince()).build();
+        if (!pact.equals(begun) && !replace(begun, pact.toBuilder())) {
+            return;
+        }
         String partner = pact.getPartner();
         // To the very end: a key that is voted on meanwhile moves there.
         new FeedReader(disk, coordinator.peers(), holdings, partner)
@@ -210,7 +226,10 @@ final class Pacts {
             List<Pact> halves = new ArrayList<>(batch.state().getPactsList());
             if (!batch.state().getRecovering() && (old == null || halves.remove(old))) {
                 if (next != null) {
-                    halves.add(next.setSince(coordinator.ballots().next()).build());
+                    if (old == null || old.getStage() != next.getStage()) {
+                        next.setSince(coordinator.ballots().next());
+                    }
+                    halves.add(next.build());
                 }
                 batch.state().clearPacts().addAllPacts(halves);
                 done.set(true);
@@ -251,6 +270,13 @@ final class Pacts {
     private static Stream<Pact> involving(List<Pact> pacts, String one, String other) {
         return pacts.stream()
                 .filter(pact -> List.of(pact.getPartner(), pact.getAbsentee()).containsAll(List.of(one, other)));
+    }
+
+    /** An old disk's half may be of an earlier pact, unless one of the two has seen the other as it is now. */
+    private static boolean areOfOnePact(Pact ours, Pact theirs) {
+        return isInForce(ours)
+                && isInForce(theirs)
+                && (ours.getPartnerSince() == theirs.getSince() || theirs.getPartnerSince() == ours.getSince());
     }
 
     private static boolean isInForce(Pact pact) {

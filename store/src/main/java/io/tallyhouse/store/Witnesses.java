@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Standing;
 import java.util.List;
@@ -15,13 +16,14 @@ import java.util.TreeSet;
 /**
  * Whose feeds hold all that a recovering node may have lost, or why nobody's do.
  *
- * <p>A majority that the node was part of has one other member, so it needs each partner, or else one whose settled pact
- * covers that partner. A disk that is empty or known to be old is no witness. One that is only in doubt is a witness to
+ * <p>A majority that the node was part of has one other member, so it needs each partner, or else one whose pact covers
+ * that partner. A disk that is empty or known to be old is no witness. One that is only in doubt is a witness to
  * another such, since all must be able to reboot, but not to one that has lost data: that could make two.
  */
 final class Witnesses {
     private final String self;
     private final boolean selfLost;
+    private final List<Pact> halves;
     private final Map<String, Report> reports;
     private final Set<String> copied = new TreeSet<>();
     private final Set<String> fenced = new TreeSet<>();
@@ -32,6 +34,7 @@ final class Witnesses {
     private Witnesses(String self, DiskState state, Map<String, Report> reports) {
         this.self = self;
         this.selfLost = state.getLost();
+        this.halves = state.getPactsList();
         this.reports = reports;
     }
 
@@ -99,7 +102,7 @@ final class Witnesses {
         boolean cannotTell = report != null && report.getStanding() == Standing.LOST;
         Optional<String> cover = holders.members().stream()
                 .filter(other -> isCurrent(other) || (cannotTell && isWitness(other, holders)))
-                .filter(other -> Pacts.covers(requireNonNull(reports.get(other)), self, partner))
+                .filter(other -> covers(other, partner, cannotTell))
                 .findFirst();
         // One that is waiting itself would not serve its feed.
         if (report != null && isWitness(partner, holders) && !(report.getWaiting() && cover.isPresent())) {
@@ -113,6 +116,13 @@ final class Witnesses {
         } else {
             lack(partner);
         }
+    }
+
+    /** Only a lost partner is not worth waiting for while the pact is unsettled. */
+    private boolean covers(String witness, String partner, boolean partnerLost) {
+        Report report = requireNonNull(reports.get(witness));
+        return Pacts.covers(report, self, partner)
+                || (partnerLost && !selfLost && Pacts.coverTogether(self, halves, witness, report, partner));
     }
 
     private boolean isWitness(String node, Holders holders) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes record that the third is out, recover from each other, and let it back in. */
@@ -127,6 +128,52 @@ class AbsenceTest {
         cluster.awaitRepaired();
         cluster.stop("b");
         assertAllThere();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,abc", "false,abc", "true,a", "false,a", "false,b"})
+    void besideAnEmptyDiskTheOthersMayRebootWhileALaggardIsStillCopying(boolean oneHasSettled, String rebooted)
+            throws IOException {
+        start(3, 3_600_000);
+        emptyADiskBesideALaggard(oneHasSettled);
+
+        List<String> nodes = List.of(rebooted.split(""));
+        for (String node : nodes) {
+            cluster.powerOff(node);
+        }
+        cluster.heal();
+        nodes.forEach(cluster::start);
+
+        assertAllThere();
+        putSome();
+        cluster.awaitRepaired();
+        cluster.stop("a");
+        assertAllThere();
+    }
+
+    @Test
+    void anOldDisksHalfOfAnEarlierPactDoesNotPassForOneOfThePresent() throws IOException {
+        start(3, 200);
+        cluster.stop("c");
+        cluster.awaitPact("a", "b");
+        cluster.settings.put(StoreSettings.ABSENCE.key(), "3600000");
+        List.of("a", "b").forEach(cluster::stop);
+        Path old = cluster.backUp("a");
+        // Or a cursor would give the old disk away.
+        cluster.refuse((to, request) -> to.equals("a") && request.hasFeed());
+        cluster.holders.forEach(cluster::start);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        emptyADiskBesideALaggard(true);
+
+        cluster.powerOff("a");
+        cluster.powerOff("b");
+        cluster.restore("a", old);
+        cluster.heal();
+        List.of("a", "b").forEach(cluster::start);
+
+        cluster.awaitStoppage("b", MAJORITY_LOST, List.of("c"), List.of("a"));
+        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 300);
+        assertFails(Failure.UNAVAILABLE, "too few", () -> cluster.via(CLIENT).list("", "", 10));
     }
 
     @Test
@@ -366,6 +413,20 @@ class AbsenceTest {
                     : CompletableFuture.completedFuture(null);
         });
         eventually(() -> assertThat(asking).contains(nodes));
+    }
+
+    /** Only {@code a} is left with the objects, and {@code b} has begun its half but cannot copy them. */
+    private void emptyADiskBesideALaggard(boolean oneSettles) throws IOException {
+        cluster.refuse((to, request) -> request.hasFeed() || (to.equals("b") && request.hasAccept()));
+        putSome();
+        cluster.stop("c");
+        cluster.wipe("c");
+        cluster.start("c");
+        awaitKeptOutBy("a", "b");
+        if (oneSettles) {
+            cluster.refuse((to, request) -> to.equals("a") && request.hasFeed());
+            cluster.awaitPact("a");
+        }
     }
 
     private void awaitRefilled(String node) {
