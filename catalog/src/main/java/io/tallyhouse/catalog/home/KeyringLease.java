@@ -61,7 +61,9 @@ final class KeyringLease {
         }
 
         boolean allowsTheSameAs(Reading other) {
-            return suspended() == other.suspended() && Arrays.equals(serials, other.serials);
+            return suspended() == other.suspended()
+                    && keyring.getLastSerial() == other.keyring.getLastSerial()
+                    && Arrays.equals(serials, other.serials);
         }
 
         Keyring withoutHashes() {
@@ -93,10 +95,11 @@ final class KeyringLease {
     private volatile OptionalLong failedAtNanos = OptionalLong.empty();
 
     private CompletableFuture<Reading> reading;
+    private long rememberedNumber;
 
     /**
      * @param remembered from before a restart, so it is never trusted, and only stops pinned reads
-     * @param remember is given each keyring that shows a change of access
+     * @param remember is given each keyring that shows a change of access, or that a refusal rests on
      */
     KeyringLease(
             Supplier<Keyring> source,
@@ -119,9 +122,11 @@ final class KeyringLease {
         // A rebuild can undo a revocation or a deletion, so that news grows old too.
         if (known.revokes(serial) && trusts(known, ageMs(known))) {
             renewIfDue(known);
+            keep(known);
             throw TenantPermits.revoked();
         }
         if (known.suspended() && trusts(known, ageMs(known))) {
+            keep(known);
             throw TenantPermits.suspended();
         }
     }
@@ -141,11 +146,9 @@ final class KeyringLease {
         }
         screen(serial);
         Reading known = readAfresh();
-        if (!known.has(serial)) {
-            throw TenantPermits.revoked();
-        }
-        if (known.suspended()) {
-            throw TenantPermits.suspended();
+        if (!known.has(serial) || known.suspended()) {
+            keep(known);
+            throw known.has(serial) ? TenantPermits.suspended() : TenantPermits.revoked();
         }
     }
 
@@ -224,13 +227,21 @@ final class KeyringLease {
                 : !known.allowsTheSameAs(fresh);
     }
 
+    /** Once for each reading, and never one over a later one. */
+    private synchronized void keep(Reading known) {
+        if (known.number() > rememberedNumber) {
+            rememberedNumber = known.number();
+            remember.accept(known.withoutHashes());
+        }
+    }
+
     private Reading ask(long number) {
         long askedAtMs = clock.millis();
         long askedAtNanos = nanoTime.getAsLong();
         try {
             Reading fresh = new Reading(number, askedAtMs, askedAtNanos, source.get());
             if (isNews(fresh)) {
-                remember.accept(fresh.withoutHashes());
+                keep(fresh);
             }
             last = fresh;
             failedAtNanos = OptionalLong.empty();

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyringLeaseTest {
     private static final long OLD = 1;
@@ -47,16 +48,54 @@ class KeyringLeaseTest {
         home = () -> keyring(NEW);
         lease.distrust(Reach.TENANT);
         lease.confirm(NEW);
-        home = () -> {
-            throw Failure.UNAVAILABLE.because("no leader");
-        };
 
-        KeyringLease restarted = start();
+        KeyringLease restarted = restartInAnOutage();
 
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD));
         restarted.confirmForPin(NEW);
         restarted.confirmForPin(NEW + 1);
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirm(NEW));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecretThatWasRefusedOnAFirstReadingStaysRefusedAfterARestart(boolean readForAnother) {
+        home = () -> keyring(NEW);
+        if (readForAnother) {
+            lease.confirm(NEW);
+            assertThat(remembered).isEqualTo(Keyring.getDefaultInstance());
+        }
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> lease.confirm(OLD));
+
+        KeyringLease restarted = restartInAnOutage();
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD));
+        restarted.confirmForPin(NEW);
+    }
+
+    @Test
+    void soDoesATenantThatWasSuspended() {
+        home = () -> keyring(OLD).toBuilder()
+                .setSuspension(Suspension.newBuilder().setSuspended(true))
+                .build();
+        MemoryHome.assertFails(Failure.FORBIDDEN, () -> lease.confirm(OLD));
+
+        KeyringLease restarted = restartInAnOutage();
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD));
+    }
+
+    @Test
+    void aSecretThatCameAndWentBetweenTwoReadingsIsRememberedAsEnded() {
+        lease.confirm(OLD);
+        home = () -> keyring(OLD).toBuilder().setLastSerial(NEW).build();
+        pass(60_000);
+        lease.confirm(OLD);
+
+        KeyringLease restarted = restartInAnOutage();
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(NEW));
+        restarted.confirmForPin(OLD);
     }
 
     @Test
@@ -193,6 +232,13 @@ class KeyringLeaseTest {
 
         lease.screen(OLD);
         lease.confirm(OLD);
+    }
+
+    private KeyringLease restartInAnOutage() {
+        home = () -> {
+            throw Failure.UNAVAILABLE.because("no leader");
+        };
+        return start();
     }
 
     private void pass(long ms) {
