@@ -6,13 +6,18 @@ import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -20,6 +25,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table that keeps one snapshot. */
@@ -80,6 +86,63 @@ class ShortHistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "PUT, /tags/new, {}",
+        "PUT, /tags/new, TAG",
+        "GET, /files?tag=latest,",
+        "POST, /pins, TAG",
+        "POST, /restore, TAG"
+    })
+    void aRequestFollowsTheHeadOrATagThatMovesAfterAnyCallToItsShard(String method, String route, String body) {
+        brief.append("a");
+        // The first round moves nothing, and only fills the cache of names.
+        for (int call = 0; call <= 8; call++) {
+            commitAndTag();
+            AtomicInteger callsLeft = new AtomicInteger(call);
+            gateway.use((_, delivery) -> delivery.get().thenApply(reply -> {
+                if (callsLeft.decrementAndGet() == 0) {
+                    commitAndTag();
+                }
+                return reply;
+            }));
+
+            acme.caller
+                    .send(method, brief.path() + route, body == null ? "" : body.replace("TAG", "{\"tag\":\"latest\"}"))
+                    .ok();
+
+            callsLeft.set(-1);
+            acme.caller.delete(brief.path() + "/tags/new").ok();
+        }
+    }
+
+    private void commitAndTag() {
+        TableRef table = TableRef.byId(brief.id());
+        Commits commits = gateway.backend().catalog().commits();
+        Tables tables = gateway.backend().catalog().tables();
+        commitNothing();
+        Definition present = tables.describe(table).getDefinition();
+        Definition.Builder next =
+                present.toBuilder().putTags("latest", tables.head(table).getSnapshotId());
+        commits.commit(
+                table,
+                Commit.newBuilder()
+                        .setDefinitionVersion(present.getVersion())
+                        .setDefinitionChange(DefinitionChange.newBuilder().setNext(next))
+                        .build());
+    }
+
+    private void commitNothing() {
+        gateway.backend()
+                .catalog()
+                .commits()
+                .commit(
+                        TableRef.byId(brief.id()),
+                        Commit.newBuilder()
+                                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                                .build());
+    }
+
     private Caller signedIn() {
         return gateway.anonymous()
                 .bearing(acme.signIn().ok().required("access_token").asText());
@@ -89,14 +152,7 @@ class ShortHistoryTest {
         AtomicBoolean committing = new AtomicBoolean();
         gateway.use((_, delivery) -> delivery.get().thenApply(reply -> {
             if (committing.compareAndSet(false, true)) {
-                gateway.backend()
-                        .catalog()
-                        .commits()
-                        .commit(
-                                TableRef.byId(brief.id()),
-                                Commit.newBuilder()
-                                        .addSnapshots(SnapshotDraft.getDefaultInstance())
-                                        .build());
+                commitNothing();
                 committing.set(false);
             }
             return reply;

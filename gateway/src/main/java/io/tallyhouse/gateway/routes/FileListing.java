@@ -61,10 +61,13 @@ public record FileListing(Tables tables, Paging paging) {
             if (!scan.hasFilterSchemaId()) {
                 scan.setFilterSchemaId(place.asReadOnlyByteBuffer().getInt());
             }
-        } else {
-            snapshot.get().ifPresent(scan::setSnapshotId);
+            return read(request, scope, table, scan);
         }
-        return scan.hasSnapshotId() ? read(request, scope, table, scan) : readHead(request, scope, table, scan);
+        return SnapshotChoice.following(
+                snapshot,
+                id -> id.isPresent()
+                        ? read(request, scope, table, scan.clone().setSnapshotId(id.getAsLong()))
+                        : readHead(request, scope, table, scan));
     }
 
     /** The caller named no snapshot, so it must not hear that one has expired while the table's columns changed. */

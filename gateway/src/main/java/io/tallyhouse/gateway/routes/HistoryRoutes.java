@@ -88,8 +88,9 @@ public record HistoryRoutes(Backend backend, Paging paging, FileListing files) i
                 .orElseThrow(() -> Names.Kind.TABLE.missing(name));
         TableRef table = new TableRef(id, name);
         try {
-            return CommitRoutes.landed(
-                    commits.restore(table, choice.resolve(tables(), table).orElseThrow(), keys));
+            return CommitRoutes.landed(SnapshotChoice.following(
+                    () -> choice.resolve(tables(), table).orElseThrow(),
+                    snapshotId -> commits.restore(table, snapshotId, keys)));
         } catch (RequestException refusal) {
             // The table may have been renamed, or the tag removed, since the first attempt.
             return CommitRoutes.landed(commits.firstAnswerOrRefuse(table, keys, refusal));

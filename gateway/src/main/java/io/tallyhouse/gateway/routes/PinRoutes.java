@@ -69,11 +69,12 @@ public record PinRoutes(Backend backend, FileListing files, Duration longestLife
             throw Failure.INVALID.because("only a pin of the head can reserve its files");
         }
         return backend.onTable(request, table -> {
-            OptionalLong snapshotId = choice.resolve(backend.catalog().tables(), table);
             Pins own = pins().heldBy(
                             request.client().credential(),
                             backend.admission().allowed(request.tenant().id(), Limit.PINS_PER_SHARD));
-            Pin pin = reserve ? own.reserve(table, lease) : own.pin(table, snapshotId, lease);
+            Pin pin = SnapshotChoice.following(
+                    () -> choice.resolve(backend.catalog().tables(), table),
+                    snapshotId -> reserve ? own.reserve(table, lease) : own.pin(table, snapshotId, lease));
             return described(request, table.id(), pin, withLayout);
         });
     }

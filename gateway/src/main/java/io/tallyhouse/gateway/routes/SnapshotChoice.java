@@ -3,15 +3,20 @@ package io.tallyhouse.gateway.routes;
 import com.google.common.collect.Sets;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Which snapshot a request means: by id, by time, by tag, or with none of them the head. */
 record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String> tag, Optional<String> tableUuid) {
+    private static final int MAX_MOVES = 8;
+
     SnapshotChoice {
         if (Stream.of(id.isPresent(), timestampMs.isPresent(), tag.isPresent())
                         .filter(given -> given)
@@ -37,6 +42,23 @@ record SnapshotChoice(OptionalLong id, OptionalLong timestampMs, Optional<String
                 body.optionalCount("timestamp-ms"),
                 body.optionalText("tag"),
                 body.optionalText("table-uuid"));
+    }
+
+    /** A tag or the head can move between the two steps, and nobody asked for the snapshot that then expires. */
+    static <I, T> T following(Supplier<I> resolve, Function<I, T> act) {
+        I snapshot = resolve.get();
+        for (int moves = 0; moves < MAX_MOVES; moves++) {
+            try {
+                return act.apply(snapshot);
+            } catch (RequestException failure) {
+                I present = failure.failure() == Failure.EXPIRED ? resolve.get() : snapshot;
+                if (present.equals(snapshot)) {
+                    throw failure;
+                }
+                snapshot = present;
+            }
+        }
+        throw Failure.UNAVAILABLE.because("the snapshot that this names keeps changing, and the one before expires");
     }
 
     boolean isHead() {

@@ -56,21 +56,26 @@ public record TagRoutes(Backend backend) implements RouteSet {
         Fields body = new Fields(request.json());
         SnapshotChoice choice = SnapshotChoice.inBody(body, KEEP_EXISTING);
         boolean keepsExisting = body.flag(KEEP_EXISTING);
-        return backend.onTable(request, table -> {
-            long snapshotId = choice.resolve(tables(), table)
-                    .orElseGet(() -> tables().head(table).getSnapshotId());
-            if (snapshotId == 0) {
-                throw Failure.INVALID.because("snapshot 0 is the empty table, which cannot be tagged");
+        return backend.onTable(
+                request,
+                table -> SnapshotChoice.following(
+                        () -> choice.resolve(tables(), table)
+                                .orElseGet(() -> tables().head(table).getSnapshotId()),
+                        snapshotId -> set(table, name, snapshotId, keepsExisting)));
+    }
+
+    private Response set(TableRef table, String name, long snapshotId, boolean keepsExisting) {
+        if (snapshotId == 0) {
+            throw Failure.INVALID.because("snapshot 0 is the empty table, which cannot be tagged");
+        }
+        change(table, next -> {
+            long tagged = next.getTagsOrDefault(name, snapshotId);
+            if (keepsExisting && tagged != snapshotId) {
+                throw Failure.ALREADY_EXISTS.because("the tag %s keeps snapshot %d".formatted(name, tagged));
             }
-            change(table, next -> {
-                long tagged = next.getTagsOrDefault(name, snapshotId);
-                if (keepsExisting && tagged != snapshotId) {
-                    throw Failure.ALREADY_EXISTS.because("the tag %s keeps snapshot %d".formatted(name, tagged));
-                }
-                return withoutAge(next, name).putTags(name, snapshotId);
-            });
-            return Response.json(describe(name, snapshotId));
+            return withoutAge(next, name).putTags(name, snapshotId);
         });
+        return Response.json(describe(name, snapshotId));
     }
 
     /** Removing a tag that is not there succeeds, so that a resend does. */
