@@ -54,7 +54,7 @@ public final class Queries implements QueryService, AutoCloseable {
             BooleanSupplier accepting,
             DiskHealth disk,
             MeterRegistry metrics) {
-        Workshop workshop = new Workshop(ledger, engine, submitters, results, metrics);
+        Workshop workshop = new Workshop(ledger, engine, submitters, results, clock, metrics);
         Tidier tidier = new Tidier(workshop, lifetimes, clock);
         worker = Optional.of(Worker.start(node, workshop, tidier, accepting, disk, settings));
     }

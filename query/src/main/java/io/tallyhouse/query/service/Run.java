@@ -131,11 +131,17 @@ final class Run {
             }
             // The interrupt may have surfaced as any failure, which must not become the query's.
             requireHeld();
-            if (!Workshop.mayPass(failure) || (tries >= MAX_TRIES && !committing)) {
+            if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : tries >= MAX_TRIES)) {
                 return QueryCommand.End.newBuilder().setProblem(problem(failure));
             }
             Thread.sleep(pause(tries));
         }
+    }
+
+    /** A commit cannot be cancelled and outlives the deadline, so nothing else would ever free its slot. */
+    private boolean isLongOverdue() {
+        long deadlineMs = query.getSubmittedAtMs() + query.getLifetimes().getRunMs();
+        return workshop.clock().millis() > deadlineMs + query.getLifetimes().getKeyMs();
     }
 
     private Result tryOnce() throws InterruptedException {
@@ -158,7 +164,7 @@ final class Run {
 
     private Problem problem(RequestException failure) {
         String message = Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE_CHARS, "...");
-        if ((committing && BEFORE_THE_KEY.contains(failure.failure()))
+        if ((committing && (Workshop.mayPass(failure) || BEFORE_THE_KEY.contains(failure.failure())))
                 || (resending && !Resend.WITH_KEY.isSettledBy(failure.failure()))) {
             return QueryStates.problem(Failure.UNKNOWN.because("the write may or may not have landed: " + message));
         }

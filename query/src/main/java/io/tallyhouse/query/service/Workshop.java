@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import java.time.InstantSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.model.Failure;
@@ -8,7 +9,7 @@ import io.tallyhouse.query.engine.Engine;
 import io.tallyhouse.query.results.Results;
 
 /** What running and tidying a query need. */
-record Workshop(QueryLedger ledger, Engine engine, Submitters submitters, Results results, MeterRegistry metrics) {
+record Workshop(QueryLedger ledger, Engine engine, Submitters submitters, Results results, InstantSource clock, MeterRegistry metrics) {
     static boolean mayPass(RequestException failure) {
         return failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN;
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -103,6 +104,51 @@ class WorkerTest {
         });
 
         assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aCommitThatNeverGetsAnAnswerIsTriedPastItsDeadlineButNotForEver() {
+        QueryId id = submit();
+        AtomicLong tries = new AtomicLong();
+        startWorker(attempt -> {
+            attempt.saveBeforeCommit(WRITE);
+            tries.incrementAndGet();
+            throw Failure.UNAVAILABLE.because("the store is full");
+        });
+        await().until(() -> tries.get() > 0);
+
+        groups.advance(Duration.ofHours(24).plusMinutes(30));
+        long before = tries.get();
+        await().atMost(Duration.ofMinutes(2)).until(() -> tries.get() > before + 1);
+        groups.advance(Duration.ofHours(1));
+
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> !QueryStates.isOpen(ledger.find(id).getQuery()));
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("UNKNOWN");
+        assertThat(ended(id).getProblem().getMessage()).contains("may or may not have landed", "the store is full");
+    }
+
+    @Test
+    void aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild() {
+        QueryId id = submit();
+        ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
+        QueryCommand.Save.Builder save = QueryCommand.Save.newBuilder().setId(id).setAttempt(1);
+        ledger.save(save.setNumber(1).setCheckpoint(WRITE).setCommitting(true));
+        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        ledger.save(save.setNumber(2).clearCheckpoint().setCommitting(false));
+        assertThat(ledger.cancel(id).getQuery().getState()).isEqualTo(Query.State.CANCELLED);
+        groups.advance(Duration.ofMinutes(1));
+        rebuild.run();
+        List<ByteString> sent = new CopyOnWriteArrayList<>();
+
+        startWorker(attempt -> {
+            sent.add(attempt.checkpoint());
+            return ONE_ROW_CHANGED;
+        });
+
+        ended(id);
+        KnownBug.stillFails(
+                "the changes sent", () -> assertThat(sent).as("the changes sent").doesNotContain(WRITE));
     }
 
     @Test
