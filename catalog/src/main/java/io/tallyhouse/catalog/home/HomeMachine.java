@@ -55,8 +55,7 @@ public final class HomeMachine implements StateMachine {
     private static HomeReply run(HomeCommand command, LogPosition position, WritableRows rows) {
         int tenant = command.getTenant();
         return switch (command.getActionCase()) {
-            case REGISTER ->
-                KeyRows.remember(command, RegistryRows.register(command.getRegister(), rows), position, rows);
+            case REGISTER -> KeyRows.remember(command, RegistryRows.register(command, rows), position, rows);
             case REPLACE_SECRET ->
                 KeyRows.remember(command, RegistryRows.replaceSecret(command.getReplaceSecret(), rows), position, rows);
             case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);

@@ -29,34 +29,36 @@ final class RegistryRows {
     private static final long FAR_AHEAD = 100_000_000;
     private static final long SKIPPED_WHEN_FAR_AHEAD = 1_000;
 
+    /** Apart from the last id, since a registration in an earlier release's log must get the id that it got then. */
+    private static final byte[] FLOOR = HomeKeys.append(HomeKeys.lastTenant(), "floor");
+
     private RegistryRows() {}
 
     /** Tenant ids are too short for an {@link IdFloor}, but follow the clock for the same reason, at one a second. */
     static void skipTenantIds(Duration gap, LogPosition position, WritableRows rows) {
-        skip(
-                Math.clamp(LEAST_SKIPPED + gap.toSeconds() * MOST_TENANTS_PER_SECOND, LEAST_SKIPPED, MOST_SKIPPED),
-                position,
-                rows);
+        long countedSeconds = Math.clamp(gap.toSeconds(), 0, (MOST_SKIPPED - LEAST_SKIPPED) / MOST_TENANTS_PER_SECOND);
+        long count = LEAST_SKIPPED + countedSeconds * MOST_TENANTS_PER_SECOND;
+        // Ids that are ahead of the clock keep their lead, or two rebuilds from one old copy would skip to the same
+        // one.
+        long now = byClock(position.wallTimeMs());
+        long then = byClock(position.wallTimeMs() - Math.max(0, gap.toSeconds() - countedSeconds) * 1000);
+        putId(FLOOR, Math.max(passedTenant(rows) + now - then, now) + count, rows);
+        putId(HomeKeys.lastTenant(), Math.max(lastTenant(rows), now) + count, rows);
     }
 
     /** Nothing bounds the number of reboots, so they skip less once the ids are far ahead of the clock. */
     static void skipTenantIdsAfterAReboot(LogPosition position, WritableRows rows) {
-        boolean isFarAhead = lastTenant(rows) - Math.max(0, byClock(position)) > FAR_AHEAD;
-        skip(isFarAhead ? SKIPPED_WHEN_FAR_AHEAD : LEAST_SKIPPED, position, rows);
+        long now = byClock(position.wallTimeMs());
+        long count = passedTenant(rows) - now > FAR_AHEAD ? SKIPPED_WHEN_FAR_AHEAD : LEAST_SKIPPED;
+        putId(HomeKeys.lastTenant(), Math.max(passedTenant(rows), now) + count, rows);
     }
 
-    private static void skip(long count, LogPosition position, WritableRows rows) {
-        rows.put(
-                HomeKeys.lastTenant(),
-                Ints.toByteArray(Ints.saturatedCast(Math.max(lastTenant(rows), byClock(position)) + count)));
-    }
-
-    private static long byClock(LogPosition position) {
-        return Math.min(position.wallTimeMs() / 1000 - FIRST_RELEASE_SECONDS, MOST_SECONDS);
+    private static long byClock(long wallTimeMs) {
+        return Math.clamp(wallTimeMs / 1000 - FIRST_RELEASE_SECONDS, 0, MOST_SECONDS);
     }
 
     static HomeReply passTenantId(int issued, WritableRows rows) {
-        rows.put(HomeKeys.lastTenant(), Ints.toByteArray(Math.max(lastTenant(rows), issued)));
+        putId(HomeKeys.lastTenant(), Math.max(lastTenant(rows), issued), rows);
         return HomeReply.getDefaultInstance();
     }
 
@@ -77,14 +79,17 @@ final class RegistryRows {
     }
 
     /** Starts a tenant, or takes over from a create that was cut short or whose reply was lost. */
-    static HomeReply register(Registration wanted, WritableRows rows) {
+    static HomeReply register(HomeCommand command, WritableRows rows) {
+        Registration wanted = command.getRegister();
         Optional<Registration> existing = get(wanted.getName(), rows);
         if (existing.isEmpty()) {
-            if (lastTenant(rows) == Integer.MAX_VALUE) {
+            boolean isOfAnEarlierRelease = command.getSerialSkip() == 0;
+            int last = isOfAnEarlierRelease ? lastTenant(rows) : passedTenant(rows);
+            if (last == Integer.MAX_VALUE) {
                 throw Failure.FORBIDDEN.because("the cluster has used all tenant ids");
             }
-            int tenant = lastTenant(rows) + 1;
-            rows.put(HomeKeys.lastTenant(), Ints.toByteArray(tenant));
+            int tenant = last + 1;
+            putId(HomeKeys.lastTenant(), tenant, rows);
             return put(wanted.toBuilder().setTenant(tenant).setGeneration(1), rows);
         }
         Registration found = existing.get();
@@ -168,8 +173,20 @@ final class RegistryRows {
     }
 
     private static int lastTenant(Rows rows) {
-        byte[] last = rows.get(HomeKeys.lastTenant());
-        return last == null ? 0 : Ints.fromByteArray(last);
+        return getId(HomeKeys.lastTenant(), rows);
+    }
+
+    private static int passedTenant(Rows rows) {
+        return Math.max(lastTenant(rows), getId(FLOOR, rows));
+    }
+
+    private static int getId(byte[] key, Rows rows) {
+        byte[] stored = rows.get(key);
+        return stored == null ? 0 : Ints.fromByteArray(stored);
+    }
+
+    private static void putId(byte[] key, long id, WritableRows rows) {
+        rows.put(key, Ints.toByteArray(Ints.saturatedCast(id)));
     }
 
     private static Registration.Builder withSecret(Registration found, Registration wanted, Rows rows) {

@@ -2,7 +2,15 @@ package io.tallyhouse.catalog.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Registration;
+import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TenantIdsTest {
     private final MemoryHome cluster = new MemoryHome(1);
@@ -17,6 +25,56 @@ final class TenantIdsTest {
         reboot(1);
 
         assertThat(cluster.newTenant("after").id()).isGreaterThan(before + 1_000);
+    }
+
+    /** An earlier rebuild has put the ids ahead of the clock, which therefore cannot tell the two apart. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 27, 28, 24 * 100, 24 * 1000})
+    void aCopyOfAnyAgeThatIsBroughtBackTwiceIssuesNoIdAgain(int hoursOld) {
+        rebuildAfter(Duration.ofDays(2));
+        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        cluster.groups.advance(Duration.ofHours(hoursOld));
+        bringBack.run();
+        int lost = cluster.newTenant("lost").id();
+        cluster.groups.advance(Duration.ofMinutes(1));
+
+        bringBack.run();
+
+        assertThat(cluster.newTenant("next").id()).isGreaterThan(lost);
+    }
+
+    @Test
+    void aRegistrationThatAnEarlierReleaseLoggedAfterARebuildKeepsItsId() throws IOException {
+        int first = registerAsAnEarlierRelease("first", Duration.ofDays(2));
+
+        assertThat(registerAsAnEarlierRelease("second", Duration.ofDays(30))).isEqualTo(first + 10_000_001);
+    }
+
+    @Test
+    void aHundredRebuildsDoNotUseThemUpWhateverTheClockSays() {
+        for (int count = 0; count < 100; count++) {
+            rebuildAfter(Duration.ofDays(2 * 365));
+        }
+
+        assertThat(cluster.newTenant("last").id()).isLessThan(Integer.MAX_VALUE - 100_000_000);
+    }
+
+    private int registerAsAnEarlierRelease(String name, Duration gap) throws IOException {
+        rebuildAfter(gap);
+        HomeCommand command = HomeCommand.newBuilder()
+                .setRegister(Registration.newBuilder().setName(name).setHomeShard(HomeShards.REGISTRY))
+                .build();
+        return HomeReply.parseFrom(cluster.groups
+                        .propose(HomeShards.REGISTRY, ShardSection.HOME.address(command.toByteString()))
+                        .join())
+                .getRegistrations(0)
+                .getTenant();
+    }
+
+    private void rebuildAfter(Duration gap) {
+        Runnable rebuild = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        cluster.groups.advance(gap);
+        rebuild.run();
     }
 
     private void reboot(int times) {
