@@ -16,7 +16,22 @@ Deriving the key from the query's id was considered. It would not stop a cancell
 The other work that a shard takes up again was read, and left alone. Settling a name only follows the table's shard, a tenant's deletion goes by id, and suspensions and retention carry versions.
 
 **Cost.** A power cut of all of shard 1's nodes now fails the open writes with 500, where they used to go on, and only once they have computed their rows. Each query costs one more read of the ledger, and a write three. That was not measured.
-A node that crashes after a reboot, between the ledger's election and the note, forgets its doubt.
 
 **Tests.** `QueryLedgerTest#aWriteThatLandedOrWasCancelledIsNotMadeAgainAfterARebuild`, `#afterARebuildAQueryMayReadOrResendButNeverSaysThatItChangedNothing` and `#norIsAWriteMadeAgainUnderALeaderThatMayBeFromABackup`
 fail without the marking. `#aNodeThatRebootsAloneSparesOpenWritesWhenItComesToLead` guards the ordinary reboot. The tester's case passes on five real nodes.
+
+## Three gaps in that fix
+
+**Found by** its author (a model), from the code. A reviewer (a model) showed each in a unit test, and none on real nodes.
+
+**A crash ended the doubt.** A node held it only in memory. If it crashed between the ledger's election and the note, its next start proved the disk current, and it could lead with no doubt.
+The empty file `doubt` now stays in the data directory until the doubt is settled. A node that cannot write that file starts all the same, and has the old gap.
+`QueryLedgerTest#aNodeThatCrashesBeforeItsDoubtIsNotedStillHasIt` failed without the file.
+
+**Open: a cancelled write can land once.** The copy was made while the write was committing. It then lost a conflict, and was cancelled before its next try. The rebuilt ledger has it sent again, and it lands if
+its table's shard has also gone back to before the conflict. No node then knows of the cancel. Never resending would turn every write that was committing at a power cut into a 500, and we did not try it.
+`WorkerTest#aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild` is expected to fail.
+
+**Open: a resent submission can write twice.** A rebuild loses the keys of the queries that were submitted after its copy, so a client that is still resending one makes a new query. If the table's shard lost nothing, the rows are there twice.
+A UUIDv7 from before the rebuild could be distrusted, but that would fail the new writes of a client whose clock is behind, and would not cover other keys. We did not try it.
+`QueryLedgerTest#aResentSubmissionThatARebuildLostDoesNotWriteAgain` is expected to fail.

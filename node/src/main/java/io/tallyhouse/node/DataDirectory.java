@@ -63,6 +63,10 @@ final class DataDirectory implements AutoCloseable {
         return path.resolve("cluster/map");
     }
 
+    Path doubtFile() {
+        return path.resolve("doubt");
+    }
+
     Optional<String> cluster() {
         return cluster;
     }

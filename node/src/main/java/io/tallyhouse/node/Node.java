@@ -125,7 +125,7 @@ final class Node implements AutoCloseable {
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
-        LedgerDoubt doubt = own(new LedgerDoubt(!replication.diskWasProvenCurrent()));
+        LedgerDoubt doubt = own(LedgerDoubt.keptIn(directory.doubtFile(), !replication.diskWasProvenCurrent()));
         ClusterService cluster = own(ClusterService.start(
                 new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),

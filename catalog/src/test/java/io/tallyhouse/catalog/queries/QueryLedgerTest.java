@@ -25,6 +25,7 @@ import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class QueryLedgerTest {
     private static final Duration LEASE = Duration.ofSeconds(10);
@@ -222,6 +224,43 @@ class QueryLedgerTest {
         leader.set(new QueryMachine(doubt));
 
         assertMayCommit(open);
+    }
+
+    @Test
+    void aNodeThatCrashesBeforeItsDoubtIsNotedStillHasIt(@TempDir Path directory) {
+        submit(1);
+        Query open = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        LedgerDoubt.keptIn(directory.resolve("doubt"), true).close();
+
+        leader.set(new QueryMachine(LedgerDoubt.keptIn(directory.resolve("doubt"), false)));
+
+        assertMayNotCommit(open);
+    }
+
+    @Test
+    void butNotOnceItHasBeenSettled(@TempDir Path directory) throws InterruptedException {
+        QueryId open = submit(1);
+        LedgerDoubt.keptIn(directory.resolve("doubt"), true)
+                .settleInBackground(ledger)
+                .join();
+
+        leader.set(new QueryMachine(LedgerDoubt.keptIn(directory.resolve("doubt"), false)));
+
+        assertMayCommit(open);
+    }
+
+    @Test
+    void aResentSubmissionThatARebuildLostDoesNotWriteAgain() {
+        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        String key = new UUID(groups.clock().millis() << 16 | 0x7000, Long.MIN_VALUE).toString();
+        assertMayCommit(submit(ledger, 1, key));
+        groups.advance(Duration.ofMinutes(10));
+        rebuild.run();
+
+        submit(ledger, 1, key);
+
+        Query resent = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        KnownBug.stillFails("to raise a throwable", () -> assertMayNotCommit(resent));
     }
 
     private void assertMayCommit(QueryId id) {
