@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -114,6 +115,25 @@ class LargeWorkTest {
 
         assertThat(stalled).hasValue(1);
         assertThat(plan(node, other, 0).tasks()).hasSize(1);
+    }
+
+    @Test
+    void twoTenantsSlowPlansLeaveAPlaceForAThirds() {
+        IcebergService node = node((method, arguments) -> {
+            if (method.equals("files")
+                    && !((FileScan) arguments[1]).getPageToken().isEmpty()) {
+                stall();
+            }
+        });
+        for (int tenant = 1; tenant <= 3; tenant++) {
+            TableRef table = withDeletes(tenant, 1, 1_001);
+            startUntilItWaits(() -> plan(node, table, 0));
+        }
+
+        assertThat(stalled).hasValueGreaterThanOrEqualTo(2);
+        KnownBug.stillFails(
+                "the plans under way",
+                () -> assertThat(stalled).as("the plans under way").hasValue(3));
     }
 
     @Test
