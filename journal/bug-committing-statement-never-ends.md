@@ -14,4 +14,4 @@ By the code, any lasting 429 or 500 after the start of the commit did the same, 
 
 **Cost.** With the defaults, a write whose outcome cannot be learned for 25 hours is reported as unknown, where it used to wait. Until then it still keeps its slot.
 
-**Test.** `WorkerTest#aCommitThatNeverGetsAnAnswerIsTriedPastItsDeadlineButNotForEver` failed without the fix.
+**Test.** `WorkerTest#aCommitThatNeverGetsAnAnswerIsTriedPastItsDeadlineButNotForEver` failed without the fix. On three real nodes, with a deadline of 20 s and keys of 10 s, the statement was still running at 100 s, and now fails at 38 s.

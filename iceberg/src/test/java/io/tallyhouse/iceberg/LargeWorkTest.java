@@ -1,6 +1,5 @@
 package io.tallyhouse.iceberg;
 
-import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -8,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.plan.PlanPage;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.LargeWork;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;

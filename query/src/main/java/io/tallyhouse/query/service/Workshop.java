@@ -1,15 +1,21 @@
 package io.tallyhouse.query.service;
 
-import java.time.InstantSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Engine;
 import io.tallyhouse.query.results.Results;
+import java.time.InstantSource;
 
 /** What running and tidying a query need. */
-record Workshop(QueryLedger ledger, Engine engine, Submitters submitters, Results results, InstantSource clock, MeterRegistry metrics) {
+record Workshop(
+        QueryLedger ledger,
+        Engine engine,
+        Submitters submitters,
+        Results results,
+        InstantSource clock,
+        MeterRegistry metrics) {
     static boolean mayPass(RequestException failure) {
         return failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN;
     }

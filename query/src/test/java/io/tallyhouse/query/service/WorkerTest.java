@@ -1,6 +1,5 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.model.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +19,7 @@ import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -132,7 +132,8 @@ class WorkerTest {
     void aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild() {
         QueryId id = submit();
         ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
-        QueryCommand.Save.Builder save = QueryCommand.Save.newBuilder().setId(id).setAttempt(1);
+        QueryCommand.Save.Builder save =
+                QueryCommand.Save.newBuilder().setId(id).setAttempt(1);
         ledger.save(save.setNumber(1).setCheckpoint(WRITE).setCommitting(true));
         Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
         ledger.save(save.setNumber(2).clearCheckpoint().setCommitting(false));
@@ -148,7 +149,8 @@ class WorkerTest {
 
         ended(id);
         KnownBug.stillFails(
-                "the changes sent", () -> assertThat(sent).as("the changes sent").doesNotContain(WRITE));
+                "the changes sent",
+                () -> assertThat(sent).as("the changes sent").doesNotContain(WRITE));
     }
 
     @Test

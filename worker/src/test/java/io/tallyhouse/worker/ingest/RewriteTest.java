@@ -1,10 +1,10 @@
 package io.tallyhouse.worker.ingest;
 
-import com.google.common.base.Ticker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.worker.TestTable;
