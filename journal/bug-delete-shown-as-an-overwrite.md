@@ -15,8 +15,10 @@ SQL's `DELETE` of a partition left the delete file, and did not show it.
 The catalog has the removed files at hand when it lands a commit. It now notes in a native delete's snapshot that every removed delete file names a data file that went with it, and such a snapshot is shown as a `delete`.
 That costs one new field in the snapshot. Speed was not measured.
 
-In doubt it is still an `overwrite`: if a removed delete file names no one data file, or if the commit has several snapshots or is large enough to be staged. Telling those apart needs a scan of the partition, which we did not build.
+Any other removed delete file counts as gone with its data if its partition has no data file left, which takes one seek for each partition.
+
+In doubt it is still an `overwrite`: if such a partition keeps a file, if an equality delete of the whole table is removed, or if the commit has several snapshots or is large enough to be staged.
 
 ## The test
 `ShownHistoryTest#aDeleteOfAFileWithItsDeletesIsShownAsADelete` failed before the fix. `#butNotIfItAlsoBringsBackRowsOfAnotherFile` guards the other side.
-`#aDeleteOfAPartitionWithADeleteFileThatNamesNoFileIsShownAsADelete` shows what remains, and is expected to fail.
+`#aDeleteOfAPartitionWithADeleteFileThatNamesNoFileIsShownAsADelete` was an expected failure until the rule for partitions, and `#butNotIfAFileOfThatPartitionStays` guards that rule.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
@@ -104,8 +103,18 @@ class ShownHistoryTest {
         lake.commit(table, Operation.DELETE, List.of(deletes), List.of());
         lake.commit(table, Operation.DELETE, List.of(), List.of(file, deletes));
 
-        String shown = lake.engine(table).currentSnapshot().operation();
-        KnownBug.stillFails("overwrite", () -> assertThat(shown).isEqualTo("delete"));
+        assertThat(lake.engine(table).currentSnapshot().operation()).isEqualTo("delete");
+    }
+
+    @Test
+    void butNotIfAFileOfThatPartitionStays() {
+        DataFile file = lake.append(table, 0);
+        lake.append(table, 0);
+        DeleteFile deletes = lake.deleteFile(table, file).ofPositionDeletes().build();
+        lake.commit(table, Operation.DELETE, List.of(deletes), List.of());
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file, deletes));
+
+        assertThat(lake.engine(table).currentSnapshot().operation()).isEqualTo("overwrite");
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.PartitionId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ final class Entries {
 
     static boolean isLive(TableView table, PathRow object) {
         return !object.getLiveEntry().isEmpty() && table.get(liveKey(table, object)) != null;
+    }
+
+    /** All unpartitioned specs count as one partition. */
+    static boolean hasLiveData(TableView table, PartitionId partition) {
+        Key files = EntryKeys.partition(EntryKeys.DATA, partition.getSpecId(), partition.getPartition());
+        return !table.take(table.key(RowKind.LIVE).add(files.bytes()), 1).isEmpty();
     }
 
     /** For an entry that an index names. */

@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.table.proto.FileChanges;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.Commit;
@@ -303,17 +304,24 @@ final class Landing {
 
     /** False if in doubt: of a staged commit, this has not seen every removal. */
     private boolean deletesWentWithTheirFiles(SnapshotDraft draft, Totals removes) {
-        return Upgrades.isNewCommand(table)
-                && commit.getSnapshotsCount() == 1
-                && draft.getOperation() == Operation.DELETE
-                && draft.getAlias() == 0
-                && removes.getDeleteFiles() > 0
-                && removes.getDeleteFiles()
-                        == checkedRemovals.values().stream()
-                                .map(Entries.Live::file)
-                                .filter(file -> file.getKind() == FileKind.POSITION_DELETES
-                                        && checkedRemovals.containsKey(file.getReferencedPath()))
-                                .count();
+        if (!Upgrades.isNewCommand(table)
+                || commit.getSnapshotsCount() != 1
+                || draft.getOperation() != Operation.DELETE
+                || draft.getAlias() != 0
+                || removes.getDeleteFiles() == 0) {
+            return false;
+        }
+        List<FileEntry> deletes = checkedRemovals.values().stream()
+                .map(Entries.Live::file)
+                .filter(file -> file.getKind() != FileKind.DATA)
+                .toList();
+        return deletes.size() == removes.getDeleteFiles()
+                && deletes.stream().noneMatch(DeleteScope::isTableWide)
+                && deletes.stream()
+                        .filter(file -> !checkedRemovals.containsKey(file.getReferencedPath()))
+                        .map(DeleteScope::partitionOf)
+                        .distinct()
+                        .noneMatch(partition -> Entries.hasLiveData(table, partition));
     }
 
     private int schemaAfterwards() {
