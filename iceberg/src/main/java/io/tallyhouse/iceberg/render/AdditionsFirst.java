@@ -13,13 +13,18 @@ import org.apache.iceberg.ManifestFile;
 final class AdditionsFirst {
     private AdditionsFirst() {}
 
-    /** Whether the snapshot's own files must not share manifests with the older ones on these shelves. */
-    static boolean mustSeparate(Collection<Shelf> ofOlderFiles) {
-        return ofOlderFiles.stream()
-                        .filter(shelf -> shelf.content() == ManifestContent.DATA)
-                        .distinct()
-                        .count()
-                > 1;
+    /**
+     * Whether the snapshot's own files must not share manifests with the older ones on these shelves.
+     *
+     * @param needSeveral whether they may need several manifests, of which a shared one would come out of order
+     */
+    static boolean mustSeparate(Collection<Shelf> ofOlderFiles, boolean needSeveral) {
+        return needSeveral
+                || ofOlderFiles.stream()
+                                .filter(shelf -> shelf.content() == ManifestContent.DATA)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     /** Otherwise keeps their order. */

@@ -39,10 +39,10 @@ import org.apache.iceberg.ManifestFile;
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
 public final class ManifestLists {
     /**
-     * Until a table is rebuilt or has a column widened. Lists noted under earlier names may show bounds that hide NaNs, or
-     * have null partitions among others.
+     * Until a table is rebuilt or has a column widened. Lists noted under earlier names may show bounds that mislead engines,
+     * have null partitions among others, or have a snapshot's files in another order.
      */
-    public static final String FIRST_NOTE_NAME = "list4";
+    public static final String FIRST_NOTE_NAME = "list5";
 
     private static final int LARGE_RENDERINGS = 4;
     private static final int ANCHOR_DISTANCE = 16;

@@ -100,6 +100,7 @@ final class Rendition {
     ContentFile<?> file(FileEntry entry) {
         requireExact(entry);
         List<ColumnMetrics> columns = TrustedMetrics.withoutMisleadingBounds(entry, then).getColumnsList().stream()
+                .filter(column -> describesRows(entry, column))
                 .map(column -> shown(entry, column))
                 .toList();
         ContentFile<?> file = files.of(
@@ -173,6 +174,12 @@ final class Rendition {
                 throw new TooNarrowException();
             }
         }
+    }
+
+    /** Engines skip and drop an equality delete by the statistics of any column, though it matches by its key alone. */
+    private static boolean describesRows(FileEntry entry, ColumnMetrics column) {
+        return entry.getKind() != FileKind.EQUALITY_DELETES
+                || entry.getEqualityIdsList().contains(column.getFieldId());
     }
 
     private ColumnMetrics shown(FileEntry entry, ColumnMetrics column) {

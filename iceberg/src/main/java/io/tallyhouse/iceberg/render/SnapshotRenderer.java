@@ -203,18 +203,29 @@ final class SnapshotRenderer {
     }
 
     private void writeAdditions(long baseId) {
+        AdditionOrder order = new AdditionOrder();
+        int carriedOver = manifests.size();
         changes.forEach(ChangeScan.Direction.ADDED, baseId, snapshot.getId(), entry -> {
             if (isLive(entry, snapshot.getId())) {
-                if (entry.getAddedSnapshot() == snapshot.getId() && !reachedOwnFiles) {
-                    reachedOwnFiles = true;
-                    if (AdditionsFirst.mustSeparate(open.keySet())) {
+                if (AdditionOrder.concerns(entry, snapshot.getId())) {
+                    if (order.cutsBefore(entry) || (!reachedOwnFiles && mustSeparateOwnFiles())) {
                         finishOpen();
                     }
+                    reachedOwnFiles = true;
                 }
                 openFor(entry).live(entry, snapshot.getId());
             }
         });
         finishOpen();
+        // The whole list is reversed later.
+        manifests
+                .subList(carriedOver, manifests.size())
+                .sort(order.ofManifests().reversed());
+    }
+
+    /** Any two files may turn out to need two manifests. */
+    private boolean mustSeparateOwnFiles() {
+        return AdditionsFirst.mustSeparate(open.keySet(), snapshot.getAdded().getDataFiles() > 1);
     }
 
     static boolean isLive(FileEntry added, long snapshotId) {

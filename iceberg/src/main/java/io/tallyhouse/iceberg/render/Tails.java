@@ -156,11 +156,22 @@ record Tails(Tables tables, Layouts layouts) {
 
     private static Collection<List<FileEntry>> byManifest(List<FileEntry> tail, long snapshotId) {
         Predicate<FileEntry> isOlder = entry -> entry.getAddedSnapshot() != snapshotId;
+        AdditionOrder order = new AdditionOrder();
+        Map<Position, Integer> cutsBefore = new HashMap<>();
+        int cuts = 0;
+        for (FileEntry entry : tail) {
+            if (AdditionOrder.concerns(entry, snapshotId)) {
+                cuts += order.cutsBefore(entry) ? 1 : 0;
+                cutsBefore.put(Position.of(entry), cuts);
+            }
+        }
         boolean separate = AdditionsFirst.mustSeparate(
-                tail.stream().filter(isOlder).map(Shelf::of).toList());
+                tail.stream().filter(isOlder).map(Shelf::of).toList(), cuts > 0);
         return tail.stream()
                 .collect(Collectors.groupingBy(
-                        entry -> Map.entry(Shelf.of(entry), separate && isOlder.test(entry)),
+                        entry -> Map.entry(
+                                Shelf.of(entry),
+                                separate && isOlder.test(entry) ? -1 : cutsBefore.getOrDefault(Position.of(entry), 0)),
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .values();
