@@ -22,10 +22,25 @@ NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so 
 - `a < 5 OR b = 1` opens a manifest for the sake of `b`, and then removes all its files whose `a` is null. A manifest for each such partition would end this,
   but a table with one null field would then have as many manifests as partitions, and each commit's rendering names them all.
 - By reading, a manifest that is shown with no ranges is always opened. That is one with identity partitions of UUIDs on both sides of the sign bit, or one of a snapshot from before a `float` partition was widened.
+- A second tester found that it needs no partitions. Spark turns `flag = false` into an inequality too, and Iceberg takes every row of a file to be unequal to a constant that is outside the file's bounds, nulls included.
 
 `AND a IS NOT NULL` avoids each of them.
+
+**Why the server cannot fix the inequality.** We ran Spark 4.1 on tables with and without partitions, and read `SparkTable` in Iceberg 1.12.
+
+| remedy | why it fails |
+|---|---|
+| Refuse or repair the commit | On a table whose `a` is 7 or NULL, `DELETE WHERE a <> 7` must remove nothing, and `DELETE WHERE a IS NULL` must remove the nulls. Both removed the same rows in two files, and their summaries were equal in every field. `deleteWhere` puts the condition nowhere else. So any rule that stops the first also stops the second, which is rightful. |
+| Refuse both | Without partitions, the same holds for any dropped file with a null in any column. That would refuse most deletes of old data. |
+| A table property | `canDeleteWhere` reads none, not even `write.delete.mode`. |
+| Other manifests | If the condition selects whole partitions, Spark decides before it opens one. The removal then goes by each entry's partition, which readers need to be true. |
+| Hide the bounds of columns with nulls | Engines could no longer prune by those columns. A file of nulls alone, and a null partition, would still go. |
+| A spare spec, and a file that never matches wholly | This would make Spark rewrite files for every delete, also of whole partitions, and every reader would be shown a file that the table does not have. We did not build it. |
+| Read the condition from the scan's report | There is no scan if the condition selects whole partitions, and a client need not send reports. |
+
+The fix belongs in `SparkV2Filters`, which adds a test for null to `NOT IN` but not to `<>`. Our runs of `a NOT IN (7, 8)` kept the nulls.
 
 **Cost.** A table has a series of manifests for each mixture of null fields that it holds. That was not measured.
 
 **Tests.** `SparkIT#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
-`SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` is expected to fail, and shows the first two open cases.
+`SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` is expected to fail, and shows the first two open cases. So is `#andTheNullsOfAFileWhoseOtherRowsAllMatch`, which shows the last.

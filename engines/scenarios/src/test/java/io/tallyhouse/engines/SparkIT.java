@@ -258,6 +258,21 @@ class SparkIT extends BatchEngineContract<Spark> {
                         .contains("2"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"unequal_bounds, a <> 7", "negated_bounds, flag = false"})
+    void andTheNullsOfAFileWhoseOtherRowsAllMatch(String name, String condition) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, flag BOOLEAN)", name);
+        engine.sql("INSERT INTO %s SELECT /*+ COALESCE(1) */ * FROM VALUES (1, NULL, NULL), (2, 3, false)", name);
+
+        engine.sql("DELETE FROM %s WHERE %s", name, condition);
+
+        KnownBug.stillFails(
+                "the row of nulls",
+                () -> assertThat(engine.sql("SELECT id FROM %s", name))
+                        .as("the row of nulls")
+                        .contains("1"));
+    }
+
     @Test
     void aScanFinishesAfterItsSnapshotIsCompactedAndExpiredAndItsTableDropped() {
         // Set at creation, because changing a property loads the table, and that would take a hold of its own.
