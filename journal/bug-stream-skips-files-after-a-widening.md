@@ -19,3 +19,7 @@ And a snapshot of over 128 cuts now has another order than it had there. A strea
 **Cost.** A snapshot that mixes null partitions with others has up to 128 more manifests, until a later rendering merges them. A stored list often has one more. We did not time that.
 
 **Tests.** All six cases of `StreamingReadTest#aSnapshotsFilesKeepTheOrderOfItsCommitWhenAColumnIsWidened` failed without the fix. `#filesThatKeepChangingShelvesHaveOneOrderTooAndFewManifests` guards the limit.
+The tester's scripts then gave each row once, with Spark on a cluster, also across an upgrade from the real 0.2.0.
+
+**Still open.** The same script shows that an engine which loaded a table before that upgrade cannot read the unstored manifests that 0.2.0 had listed. It fails loudly, and must load the table again.
+Serving them would mean keeping 0.2.0's renderer byte for byte. That has no test.

@@ -247,7 +247,9 @@ class SparkIT extends BatchEngineContract<Spark> {
             value = {"unequal; a <> 7", "either; a < 5 OR b = 1"})
     void aDeleteByAnyConditionKeepsTheNullPartition(String name, String condition) {
         engine.sql("CREATE TABLE %s (id INT, a INT, b INT) PARTITIONED BY (a, b)", name);
-        engine.sql("INSERT INTO %s VALUES (1, NULL, 1), (2, NULL, 2), (3, 7, 2)", name);
+        engine.sql("INSERT INTO %s VALUES (3, 7, 2)", name);
+        // In a commit of their own, they share a manifest in whatever order Spark lists them.
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 1), (2, NULL, 2)", name);
 
         engine.sql("DELETE FROM %s WHERE %s", name, condition);
 
