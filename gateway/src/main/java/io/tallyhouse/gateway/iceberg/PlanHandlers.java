@@ -16,7 +16,7 @@ record PlanHandlers(Backend backend, ScanPlanner planner) {
         PlanningMode.refuseJavaWriter(request);
         ObjectNode body = request.json();
         PlanTableScanRequest scan = Request.validated("scan", () -> PlanTableScanRequestParser.fromJson(body));
-        PlanPage page = backend.onTable(request, table -> planner.plan(table, scan));
+        PlanPage page = backend.onTable(request, table -> planner.plan(table, scan, PlanningMode.isJava(request)));
         return Response.streamed(json -> {
             json.writeStartObject();
             json.writeStringField("status", "completed");

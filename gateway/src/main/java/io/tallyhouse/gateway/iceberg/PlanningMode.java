@@ -21,12 +21,15 @@ final class PlanningMode {
 
     /** A table that was loaded from an earlier release still asks for plans. */
     static void refuseJavaWriter(Request request) {
-        if (mayWrite(request.client())
-                && request.header("X-Client-Version").orElse("").startsWith("Apache Iceberg")) {
+        if (mayWrite(request.client()) && isJava(request)) {
             throw Failure.UNSUPPORTED.because(
                     "Iceberg's Java library may plan on the server only with a credential of the role read, because"
                             + " its rewrites would lose rows: set scan-planning-mode=client");
         }
+    }
+
+    static boolean isJava(Request request) {
+        return request.header("X-Client-Version").orElse("").startsWith("Apache Iceberg");
     }
 
     private static boolean mayWrite(Client client) {

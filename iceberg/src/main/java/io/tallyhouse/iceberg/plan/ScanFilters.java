@@ -3,9 +3,13 @@ package io.tallyhouse.iceberg.plan;
 import com.google.common.collect.Lists;
 import io.tallyhouse.data.pruning.Filter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
@@ -14,6 +18,7 @@ import org.apache.iceberg.expressions.NamedReference;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.types.Types.TimestampType;
 
@@ -52,6 +57,14 @@ final class ScanFilters {
         return rename(filter, fitting, current);
     }
 
+    /** A name in the filter that prunes nothing, though it may mean one of these columns. */
+    Optional<String> ambiguousName(Set<Integer> fieldIds, Schema current) {
+        return names(filter)
+                .filter(name -> !Collections.disjoint(fieldIds(name), fieldIds))
+                .filter(name -> !areOneColumn(meanings(name, fitting), current))
+                .findFirst();
+    }
+
     /** Of every column that the name could mean. */
     List<Integer> fieldIds(String name) {
         return meanings(name, fitting).stream()
@@ -71,6 +84,31 @@ final class ScanFilters {
         return columns;
     }
 
+    private static Stream<String> names(Expression part) {
+        return switch (part) {
+            case And and -> Stream.concat(names(and.left()), names(and.right()));
+            case Or or -> Stream.concat(names(or.left()), names(or.right()));
+            case UnboundPredicate<?> predicate -> Stream.of(predicate.ref().name());
+            default -> Stream.empty();
+        };
+    }
+
+    private static boolean areOneColumn(List<NestedField> meanings, Schema current) {
+        NestedField now = current.findField(meanings.getFirst().fieldId());
+        return now != null
+                && meanings.stream()
+                        .allMatch(column ->
+                                column.fieldId() == now.fieldId() && keepsConstants(column.type(), now.type()));
+    }
+
+    /** Widening changes no constant but a float's: 0.1 is another number as a double. */
+    private static boolean keepsConstants(Type then, Type now) {
+        return then.equals(now)
+                || (then.typeId() != Type.TypeID.FLOAT
+                        && now.isPrimitiveType()
+                        && TypeUtil.isPromotionAllowed(then, now.asPrimitiveType()));
+    }
+
     private Expression rename(Expression part, List<Schema> schemas, Schema current) {
         return switch (part) {
             case And and ->
@@ -85,10 +123,7 @@ final class ScanFilters {
     private static <T> Expression rename(UnboundPredicate<T> predicate, List<NestedField> meanings, Schema current) {
         int fieldId = meanings.getFirst().fieldId();
         String name = current.findColumnName(fieldId);
-        if (name == null
-                || meanings.stream()
-                        .anyMatch(column ->
-                                column.fieldId() != fieldId || !column.type().equals(current.findType(fieldId)))) {
+        if (!areOneColumn(meanings, current)) {
             return Expressions.alwaysTrue();
         }
         if (!(predicate.term() instanceof NamedReference)) {

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
@@ -100,6 +101,11 @@ public final class ScanPlanner {
 
     /** Holds the snapshot, as reading its manifest list would. */
     public PlanPage plan(TableRef table, PlanTableScanRequest request) {
+        return plan(table, request, false);
+    }
+
+    /** @param isForJava Iceberg's Java library asks, which needs {@link WholePartitions} */
+    public PlanPage plan(TableRef table, PlanTableScanRequest request, boolean isForJava) {
         if (request.startSnapshotId() != null) {
             throw Failure.UNSUPPORTED.because("planning an incremental scan is not supported: read the manifests");
         }
@@ -124,7 +130,7 @@ public final class ScanPlanner {
         TableLayout layout = layouts.of(table.id(), held.getDefinition());
         List<Schema> schemas = schemasSince(snapshot.get(), listing, layout);
         DroppedPartitionColumns.refuseIfSelected(request, schemas, layout);
-        PlanTask task = Refusals.checked("scan", () -> describe(request, schemas, layout))
+        PlanTask task = Refusals.checked("scan", () -> describe(request, schemas, layout, isForJava))
                 .setTableUuid(table.id().toString())
                 .setSnapshotId(snapshot.get().id())
                 .build();
@@ -164,12 +170,16 @@ public final class ScanPlanner {
         return Stream.concat(Stream.of(layout.schema()), earlier).toList();
     }
 
-    private static PlanTask.Builder describe(PlanTableScanRequest request, List<Schema> schemas, TableLayout layout) {
+    private static PlanTask.Builder describe(
+            PlanTableScanRequest request, List<Schema> schemas, TableLayout layout, boolean isForJava) {
         Expression filter = Objects.requireNonNullElse(request.filter(), Expressions.alwaysTrue());
         String residual = bounded(ExpressionParser.toJson(filter));
         ScanFilters filters = new ScanFilters(filter, request.caseSensitive(), schemas);
-        return PlanTask.newBuilder()
-                .setFormatVersion(TASK_FORMAT_VERSION)
+        PlanTask.Builder task = PlanTask.newBuilder();
+        if (isForJava) {
+            WholePartitions.select(filters, asClientsHaveIt(layout), task);
+        }
+        return task.setFormatVersion(TASK_FORMAT_VERSION)
                 .setResidualJson(residual)
                 .setFilterJson(ExpressionParser.toJson(filters.forPruning(layout.schema())))
                 .setFilterSchemaId(layout.definition().getCurrentSchemaId())
@@ -178,7 +188,7 @@ public final class ScanPlanner {
                         .toList());
     }
 
-    private static String bounded(String filterJson) {
+    static String bounded(String filterJson) {
         if (filterJson.length() > MAX_FILTER_CHARS) {
             throw Failure.TOO_LARGE.because("a scan's filter has at most " + MAX_FILTER_CHARS + " characters");
         }
@@ -205,6 +215,7 @@ public final class ScanPlanner {
 
     private PlanPage page(TableId table, TableLayout ofManifests, PlanTask task, LargeWork.Place place) {
         TableLayout layout = asClientsHaveIt(ofManifests);
+        Predicate<DataFile> isSelected = Refusals.checked("scan", () -> WholePartitions.of(task, layout));
         FileScan.Builder scan = FileScan.newBuilder()
                 .setSnapshotId(task.getSnapshotId())
                 .setFilterJson(task.getFilterJson())
@@ -233,6 +244,9 @@ public final class ScanPlanner {
             if (entry.getKind() == FileKind.DATA) {
                 DataFile file = FileEntries.toDataFile(
                         table, layout, TrustedMetrics.withoutMisleadingBounds(entry, layout.schema()));
+                if (!isSelected.test(file)) {
+                    continue;
+                }
                 tasks.add(new PlanPage.Task(
                         wanted.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(wanted),
                         found.of(entry, layout.schema())));
