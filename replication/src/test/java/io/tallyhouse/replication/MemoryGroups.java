@@ -21,6 +21,7 @@ public final class MemoryGroups implements Groups {
         private final StateMachine machine;
         private MemoryRows rows = new MemoryRows();
         private long index;
+        private boolean entryIsOpen;
 
         Group(StateMachine machine) {
             this.machine = machine;
@@ -69,6 +70,18 @@ public final class MemoryGroups implements Groups {
         return () -> target.rows = copyOf(saved);
     }
 
+    /** The commands that reach the group meanwhile share one log index, as those do that wait for a leader together. */
+    public void inOneEntry(int group, Runnable commands) {
+        Group target = groups.get(group);
+        target.index++;
+        target.entryIsOpen = true;
+        try {
+            commands.run();
+        } finally {
+            target.entryIsOpen = false;
+        }
+    }
+
     /** Moves log time, which starts at zero, and wall time together. */
     public void advance(Duration duration) {
         logTimeMs.addAndGet(duration.toMillis());
@@ -90,8 +103,8 @@ public final class MemoryGroups implements Groups {
         }
         synchronized (target) {
             try {
-                return CompletableFuture.completedFuture(
-                        target.machine.apply(command, position(++target.index), target.rows));
+                long index = target.entryIsOpen ? target.index : ++target.index;
+                return CompletableFuture.completedFuture(target.machine.apply(command, position(index), target.rows));
             } catch (RuntimeException halt) {
                 throw new AssertionError("this command would halt every replica of group " + group, halt);
             }

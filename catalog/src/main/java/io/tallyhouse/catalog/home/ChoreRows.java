@@ -1,5 +1,7 @@
 package io.tallyhouse.catalog.home;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.ChoreId;
@@ -26,9 +28,13 @@ final class ChoreRows {
                 .build();
     }
 
-    /** A command may add one. */
     static void add(Chore.Builder chore, long delayMs, LogPosition position, WritableRows rows) {
-        put(chore.setId(id(delayMs, position)).build(), rows);
+        put(identified(chore, id(delayMs, position)), rows);
+    }
+
+    /** Takes back a chore that was added under this id. One that has been leased out since is left to the next claim. */
+    static void cancel(Chore.Builder chore, ChoreId added, WritableRows rows) {
+        finish(identified(chore, added).getId(), rows);
     }
 
     static HomeReply anyDue(LogPosition position, Rows rows) {
@@ -55,6 +61,11 @@ final class ChoreRows {
     static HomeReply finish(ChoreId id, WritableRows rows) {
         rows.delete(HomeKeys.chore(id));
         return HomeReply.getDefaultInstance();
+    }
+
+    private static Chore identified(Chore.Builder chore, ChoreId added) {
+        HashCode work = Hashing.farmHashFingerprint64().hashBytes(chore.build().toByteArray());
+        return chore.setId(added.toBuilder().setWorkHash(work.asLong())).build();
     }
 
     private static void forgetKey(Chore chore, long lifetimeMs, LogPosition position, WritableRows rows) {

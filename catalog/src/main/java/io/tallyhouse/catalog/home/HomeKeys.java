@@ -128,7 +128,8 @@ final class HomeKeys {
     }
 
     static byte[] chore(ChoreId id) {
-        return chore(id.getDueMs(), id.getLogIndex());
+        byte[] key = chore(id.getDueMs(), id.getLogIndex());
+        return id.getWorkHash() == 0 ? key : Bytes.concat(key, Longs.toByteArray(id.getWorkHash()));
     }
 
     static byte[] chore(long dueMs, long logIndex) {

@@ -78,8 +78,7 @@ final class NameRows {
         }
         KeyRows.start(change, rows);
         RenameRows.reserved(change, rows);
-        ChoreRows.add(
-                Chore.newBuilder().setTenant(change.getTenant()).setSettle(change), ChoreRows.LEASE_MS, position, rows);
+        ChoreRows.add(settling(change), ChoreRows.LEASE_MS, position, rows);
         return HomeReply.newBuilder().setReserved(change).build();
     }
 
@@ -110,7 +109,7 @@ final class NameRows {
             }
             RenameRows.settled(change, applied, position, rows);
             KeyRows.settle(command, position, rows);
-            ChoreRows.finish(change.getId(), rows);
+            ChoreRows.cancel(settling(change), change.getId(), rows);
         }
         return HomeReply.getDefaultInstance();
     }
@@ -171,6 +170,10 @@ final class NameRows {
 
     static HomeReply blockedBy(NameChange pending) {
         return HomeReply.newBuilder().setBlocker(pending).build();
+    }
+
+    private static Chore.Builder settling(NameChange change) {
+        return Chore.newBuilder().setTenant(change.getTenant()).setSettle(change);
     }
 
     private static AuditEntry.Builder act(NameChange change) {

@@ -1,0 +1,50 @@
+package io.tallyhouse.catalog.home;
+
+import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
+import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
+import static io.tallyhouse.catalog.home.MemoryHome.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.model.Failure;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Commands that share a log entry each leave their own chore. */
+final class ChoresTest {
+    private final MemoryHome cluster = new MemoryHome(2);
+
+    @Test
+    void tenantsThatAreDeletedAtOnceAreAllRemoved() {
+        Tenants tenants = cluster.home.tenants();
+        List<String> doomed = List.of("one", "two", "three");
+        doomed.forEach(name -> cluster.names.create(
+                cluster.newTenant(name), Kind.TABLE, MemoryHome.name("t"), _ -> MemoryHome.definition(1), NO_KEY));
+
+        cluster.groups.inOneEntry(HomeShards.REGISTRY, () -> doomed.forEach(name -> tenants.delete(name, NO_KEY)));
+        for (int round = 0; round < 3; round++) {
+            cluster.collect();
+            cluster.sweepAfter(Duration.ofMinutes(1));
+        }
+
+        doomed.forEach(name -> assertFails(Failure.NOT_FOUND, () -> tenants.retention(name)));
+    }
+
+    @Test
+    void keysThatAreKeptAtOnceAreAllForgotten() {
+        cluster.sweepAfter(Duration.ofDays(7));
+        long rowsAtRest = cluster.homeRows();
+
+        cluster.groups.inOneEntry(cluster.tenant.homeShard(), () -> {
+            for (String key : List.of("k1", "k2", "k3")) {
+                assertFails(
+                        Failure.NO_SUCH_TABLE,
+                        () -> cluster.names.drop(cluster.tenant, Kind.TABLE, MemoryHome.name("t"), key(key)));
+            }
+        });
+        cluster.sweepAfter(Duration.ofDays(7));
+
+        assertThat(cluster.homeRows()).isEqualTo(rowsAtRest);
+    }
+}
