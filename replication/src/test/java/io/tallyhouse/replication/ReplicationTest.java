@@ -8,8 +8,11 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,29 @@ class ReplicationTest {
                 assertThat(groups.query(TestCluster.GROUP, number).join().toStringUtf8())
                         .isEqualTo("command " + i);
             }
+        }
+    }
+
+    @Test
+    void aQueryIsGivenTheIndexOfTheRowsThatItReads() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1, Map.of(), "a")) {
+            cluster.awaitHealthy();
+            Groups groups = cluster.node("a").groups();
+            List<CompletableFuture<ByteString>> commands = new ArrayList<>();
+            List<Ledger.Receipt> reads = new ArrayList<>();
+            for (int round = 0; round < 2000; round++) {
+                commands.add(groups.propose(TestCluster.GROUP, ByteString.copyFromUtf8("x")));
+                reads.add(cluster.read("a"));
+            }
+
+            NavigableMap<Long, Long> countAtIndex = new TreeMap<>(Map.of(0L, 0L));
+            commands.stream()
+                    .map(reply -> Ledger.Receipt.of(reply.join()))
+                    .forEach(receipt -> countAtIndex.merge(receipt.position().index(), receipt.number(), Math::max));
+            assertThat(reads)
+                    .filteredOn(read -> read.number()
+                            != countAtIndex.floorEntry(read.position().index()).getValue())
+                    .isEmpty();
         }
     }
 

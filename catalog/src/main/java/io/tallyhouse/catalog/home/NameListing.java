@@ -21,6 +21,8 @@ record NameListing(Settler settler) {
     /** In a place to resume, it parts the last name from the first page's log index. No name holds it. */
     private static final char AS_OF = '\0';
 
+    private static final int MAX_ATTEMPTS = 10;
+
     Page<String> page(Tenant tenant, Kind kind, List<String> namespace, String after, int limit) {
         NameRules.checkNamespace(namespace);
         Listing.Builder listing = Listing.newBuilder()
@@ -33,16 +35,23 @@ record NameListing(Settler settler) {
         if (asOfIndex != null) {
             listing.setAfter(after.substring(0, parting)).setAsOfIndex(asOfIndex);
         }
-        HomeReply listed = read(tenant, HomeQuery.newBuilder().setSteadyNames(listing));
-        return new Page<>(
-                heldNames(tenant, namespace, listed),
-                listed.getMore()
-                        ? Optional.of(listed.getResumeAfter() + AS_OF + listed.getAsOfIndex())
-                        : Optional.empty());
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            HomeReply listed = read(tenant, listing);
+            Optional<List<String>> names = heldNames(tenant, namespace, listed);
+            if (names.isPresent()) {
+                return new Page<>(
+                        names.get(),
+                        listed.getMore()
+                                ? Optional.of(listed.getResumeAfter() + AS_OF + listed.getAsOfIndex())
+                                : Optional.empty());
+            }
+        }
+        throw Failure.UNAVAILABLE.because("changes to the names in this namespace kept overtaking the listing");
     }
 
     /** The pages take a pending rename for not yet made, so any that was made before this request must be settled. */
-    private HomeReply read(Tenant tenant, HomeQuery.Builder query) {
+    private HomeReply read(Tenant tenant, Listing.Builder listing) {
+        HomeQuery.Builder query = HomeQuery.newBuilder().setSteadyNames(listing);
         HomeReply listed = settler.shards().query(tenant, query);
         List<NameChange> made = listed.getPendingRenamesList().stream()
                 .filter(rename ->
@@ -52,30 +61,38 @@ record NameListing(Settler settler) {
             return listed;
         }
         HomeReply again = settler.shards().query(tenant, query);
-        if (!Collections.disjoint(made, again.getPendingRenamesList())) {
+        if (Collections.disjoint(made, again.getPendingRenamesList())) {
+            return again;
+        }
+        // The home shard takes no commands. A listing of one page has both rows of each rename, and can do without.
+        HomeReply whole = settler.shards().query(tenant, HomeQuery.newBuilder().setNames(listing));
+        if (whole.getMore()) {
             throw Failure.UNAVAILABLE.because("a rename in this namespace is not yet settled");
         }
-        return again;
+        return whole;
     }
 
-    private List<String> heldNames(Tenant tenant, List<String> namespace, HomeReply listed) {
+    /** Empty if a table has got a name here that is newer than the rows, so that none of them would show it. */
+    private Optional<List<String>> heldNames(Tenant tenant, List<String> namespace, HomeReply listed) {
         // One answer a change, so that a page never shows a table under both of its names.
         Map<NameChange, Optional<TableName>> presentNames = new HashMap<>();
         List<String> names = new ArrayList<>();
         for (int i = 0; i < listed.getNamesCount(); i++) {
             NameRow row = listed.getNameRows(i);
-            TableName name = TableName.newBuilder()
-                    .addAllNamespace(namespace)
-                    .setName(listed.getNames(i))
-                    .build();
-            if (!row.hasPending()
-                    || presentNames
-                            .computeIfAbsent(
-                                    row.getPending(), change -> settler.presentName(tenant.homeShard(), change))
-                            .equals(Optional.of(name))) {
-                names.add(name.getName());
+            if (!row.hasPending()) {
+                names.add(listed.getNames(i));
+                continue;
             }
+            NameChange change = row.getPending();
+            Optional<TableName> here = presentNames
+                    .computeIfAbsent(change, _ -> settler.presentName(tenant.homeShard(), change))
+                    .filter(name -> name.getNamespaceList().equals(namespace));
+            if (here.filter(name -> !name.equals(change.getFrom()) && !name.equals(change.getTo()))
+                    .isPresent()) {
+                return Optional.empty();
+            }
+            here.map(TableName::getName).filter(listed.getNames(i)::equals).ifPresent(names::add);
         }
-        return names;
+        return Optional.of(names);
     }
 }

@@ -67,16 +67,12 @@ final class RenameRows {
                         row.toBuilder().setForgottenRenameIndex(index).build().toByteArray()));
     }
 
-    /** A page of names. One that is the whole listing needs no renames. */
     static HomeReply list(int tenant, Listing listing, LogPosition position, Rows rows) {
         HomeReply present = NameRows.list(tenant, listing, rows);
         if (listing.getAsOfIndex() != 0) {
             return withFormerNames(present, listing, formerNames(tenant, listing, rows))
                     .setAsOfIndex(listing.getAsOfIndex())
                     .build();
-        }
-        if (!present.getMore()) {
-            return present;
         }
         byte[] pending = HomeKeys.pendingRenames(tenant, listing.getViews(), listing.getNamespaceList());
         return withFormerNames(present, listing, Map.of())
@@ -156,11 +152,11 @@ final class RenameRows {
                 change.getTable().getSerial());
     }
 
+    /** One log entry may settle the renames of many tables. */
     private static byte[] settledKey(NameChange change, long logIndex) {
-        return numbered(
-                HomeKeys.settledRenames(
-                        change.getTenant(), change.getIsView(), change.getFrom().getNamespaceList()),
-                logIndex);
+        byte[] renames = HomeKeys.settledRenames(
+                change.getTenant(), change.getIsView(), change.getFrom().getNamespaceList());
+        return numbered(numbered(renames, logIndex), change.getTable().getSerial());
     }
 
     private static byte[] numbered(byte[] prefix, long number) {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,20 +82,72 @@ class NameListingTest {
         List.of("a", "x").forEach(cluster::create);
         cluster.network.failing(3, Fault.CRASH, () -> rename("a", "b"));
         cluster.network.failing(3, Fault.CRASH, () -> rename("x", "y"));
-        AtomicBoolean renamed = new AtomicBoolean();
-        Supplier<Fault> renamingAgain = () -> {
-            if (!renamed.getAndSet(true)) {
-                rename("y", "z");
+
+        assertThat(listWhile(() -> rename("y", "z"))).containsExactly("b", "z");
+    }
+
+    @Test
+    void soIsOneWhoseDropCameToNothing() {
+        List.of("a", "x").forEach(cluster::create);
+        cluster.network.failing(3, Fault.CRASH, () -> cluster.drop("a"));
+        cluster.network.failing(2, Fault.CRASH, () -> cluster.drop("x"));
+
+        assertThat(listWhile(() -> rename("x", "y"))).containsExactly("y");
+    }
+
+    @Test
+    void soIsOneThatHasJustGotItsFirstName() {
+        cluster.create("a");
+        cluster.network.failing(3, Fault.CRASH, () -> cluster.drop("a"));
+        cluster.network.failing(4, Fault.CRASH, () -> cluster.create("x"));
+
+        assertThat(listWhile(() -> rename("x", "y"))).containsExactly("y");
+    }
+
+    /** As when the home shard's disks are full. */
+    @Test
+    void aListingOfOnePageNeedsNoCommand() {
+        List.of("a", "x").forEach(cluster::create);
+        cluster.network.failing(3, Fault.CRASH, () -> rename("a", "z"));
+
+        cluster.network.during(
+                () -> Fault.REFUSE, () -> assertThat(cluster.list()).containsExactly("x", "z"));
+    }
+
+    @Test
+    void renamesThatAreSettledInOneLogEntryAllCountAndAreAllForgotten() {
+        List.of("b", "c", "y").forEach(cluster::create);
+        cluster.sweepAfter(Duration.ofDays(7));
+        long rowsAtRest = cluster.homeRows();
+        String after = page("", 1).resumeAfter().orElseThrow();
+        renameAndDelayItsSettlement("b", "z");
+        renameAndDelayItsSettlement("y", "a");
+
+        cluster.groups.inOneEntry(cluster.tenant.homeShard(), () -> cluster.network.delayed.forEach(Runnable::run));
+
+        assertThat(page(after, 10).items()).containsExactly("c", "y");
+        cluster.sweepAfter(Duration.ofDays(1));
+        assertThat(cluster.homeRows()).as("with two entries of the audit log").isEqualTo(rowsAtRest + 2);
+    }
+
+    private void renameAndDelayItsSettlement(String from, String to) {
+        AtomicInteger sent = new AtomicInteger();
+        cluster.network.during(() -> sent.incrementAndGet() == 3 ? Fault.DELAY : Fault.NONE, () -> rename(from, to));
+    }
+
+    /** The change comes just before the page's first command. */
+    private List<String> listWhile(Runnable change) {
+        AtomicBoolean changed = new AtomicBoolean();
+        Supplier<Fault> changing = () -> {
+            if (!changed.getAndSet(true)) {
+                change.run();
             }
             return Fault.NONE;
         };
         List<String> listed = new ArrayList<>();
-
-        cluster.network.during(renamingAgain, () -> listed.addAll(page("", 10).items()));
-
-        assertThat(cluster.list()).containsExactly("b", "z");
-        KnownBug.stillFails(
-                "both tables", () -> assertThat(listed).as("both tables").hasSize(2));
+        cluster.network.during(changing, () -> listed.addAll(page("", 10).items()));
+        assertThat(changed).isTrue();
+        return listed;
     }
 
     private List<String> listAll(int pageSize, Runnable betweenPages) {

@@ -97,17 +97,18 @@ final class Queries {
         if (!waiting.remove(requests)) {
             return;
         }
-        RowSnapshot snapshot;
+        RowStore.Moment moment;
         try {
-            snapshot = rows.snapshot();
+            moment = rows.moment();
         } catch (RuntimeException problem) {
             context.loop().execute(() -> halt.accept(problem));
             queue.answer(requests, Replies.NOT_LEADER);
             return;
         }
-        Applied reached = rows.applied();
+        RowSnapshot snapshot = moment.rows();
+        Applied reached = moment.applied();
         LogPosition position = new LogPosition(
-                confirmedAt.index(),
+                reached.getIndex(),
                 Math.max(confirmedAt.logTimeMs(), reached.getLogTimeMs()),
                 Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
         AtomicInteger running = new AtomicInteger(requests.size());

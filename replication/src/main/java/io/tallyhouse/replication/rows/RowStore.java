@@ -166,6 +166,13 @@ public final class RowStore {
         return database.snapshot(this::release);
     }
 
+    /** A snapshot, and the last entry that it shows. */
+    public record Moment(RowSnapshot rows, Applied applied) {}
+
+    public synchronized Moment moment() {
+        return new Moment(snapshot(), applied);
+    }
+
     /** Live files and write buffers. */
     public long sizeBytes() {
         use();
