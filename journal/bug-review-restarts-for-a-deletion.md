@@ -6,6 +6,6 @@
 
 **Cause.** The review saw a closed account with a live registration, and finished the deletion. The registry answered 404, since the deletion was complete.
 
-**Fix.** That answer counts as done. It costs nothing. An outage of a shard still makes the review begin again.
+**Fix.** That answer counts as done. It costs nothing. [An outage of a shard](bug-review-restarts-after-an-outage.md) did the same.
 
 **Test.** `ReviewTest#aReviewEndsThoughATenantIsDeletedWheneverItHasReadTheRegistry` failed before the fix.

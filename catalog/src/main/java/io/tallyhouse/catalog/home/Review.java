@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.home;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.tallyhouse.catalog.home.ReviewProgress.Step;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -30,18 +32,23 @@ import org.slf4j.LoggerFactory;
  * names and retention with the tables. It walks the whole catalog in the background, on the registry's leader, and is safe to repeat.
  * A deletion that any of a tenant's rows records is finished, and nothing else is deleted.
  */
-record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards, Doubts doubts) {
+record Review(
+        Tenants tenants,
+        NameRepairs names,
+        Supplier<List<Integer>> clusterShards,
+        Doubts doubts,
+        ReviewProgress progress) {
     private static final Logger LOG = LoggerFactory.getLogger(Review.class);
+
+    Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> clusterShards, Doubts doubts) {
+        this(tenants, names, clusterShards, doubts, new ReviewProgress());
+    }
 
     void runIfWanted() {
         try {
             doubts.askForReviewOnce();
-            if (!shards().groups().ledHere().contains(HomeShards.REGISTRY)) {
-                return;
-            }
-            long wanted = shards().query(
-                            HomeShards.REGISTRY, HomeQuery.newBuilder().setReviewWanted(true))
-                    .getReviewWanted();
+            long wanted = wantedOfThisNode();
+            progress.turnTo(wanted);
             if (wanted != 0) {
                 run();
                 shards().propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setFinishReview(wanted));
@@ -52,6 +59,14 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
         } catch (RuntimeException bug) {
             LOG.error("the review of names failed", bug);
         }
+    }
+
+    /** Zero if no review is wanted, or another node leads the registry. */
+    private long wantedOfThisNode() {
+        return shards().groups().ledHere().contains(HomeShards.REGISTRY)
+                ? shards().query(HomeShards.REGISTRY, HomeQuery.newBuilder().setReviewWanted(true))
+                        .getReviewWanted()
+                : 0;
     }
 
     private void run() {
@@ -94,17 +109,21 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                 reinstate(registration(tenant, tenant.name(), 0));
             }
         }
-        live.values().forEach(tenant -> unlessDeleted(() -> names.releaseStrays(tenant, List.of())));
+        forEachOnce(live, Step.RELEASE_STRAYS, tenant -> names.releaseStrays(tenant, List.of()));
         clusterShards.get().forEach(shard -> reviewTables(shard, live, deleted));
         // After the tables, which may add to a tenant's shards.
-        live.values().forEach(tenant -> unlessDeleted(() -> tenants.spreadRetention(tenant)));
+        forEachOnce(live, Step.SPREAD_RETENTION, tenants::spreadRetention);
+    }
+
+    private void forEachOnce(Map<Integer, Tenant> live, Step step, Consumer<Tenant> repair) {
+        live.values().forEach(tenant -> progress.once(step, tenant, () -> unlessDeleted(() -> repair.accept(tenant))));
     }
 
     private void reviewTables(int shard, Map<Integer, Tenant> live, Set<Integer> deleted) {
         TableLifecycle lifecycle = names.lifecycle();
-        for (List<TableId> page = lifecycle.tables(shard, Optional.empty());
+        for (List<TableId> page = lifecycle.tables(shard, progress.lastTable(shard));
                 !page.isEmpty();
-                page = lifecycle.tables(shard, Optional.of(page.getLast()))) {
+                page = lifecycle.tables(shard, progress.lastTable(shard))) {
             page.stream()
                     .map(TableId::tenant)
                     .distinct()
@@ -117,6 +136,7 @@ record Review(Tenants tenants, NameRepairs names, Supplier<List<Integer>> cluste
                         return table;
                     }))
                     .forEach(_ -> {});
+            progress.reached(shard, page.getLast());
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Does to a request's commands all that a real cluster may. */
@@ -37,6 +38,8 @@ final class FaultyGroups implements Groups {
     private final Groups groups;
     private Supplier<Fault> faults = () -> Fault.NONE;
 
+    private final AtomicLong queriesLeft = new AtomicLong(Long.MAX_VALUE);
+
     FaultyGroups(Groups groups) {
         this.groups = groups;
     }
@@ -48,6 +51,16 @@ final class FaultyGroups implements Groups {
             request.run();
         } finally {
             faults = () -> Fault.NONE;
+        }
+    }
+
+    /** Runs a request during which an outage begins, after this many queries. */
+    void answeringOnly(int queries, Runnable request) {
+        queriesLeft.set(queries);
+        try {
+            request.run();
+        } finally {
+            queriesLeft.set(Long.MAX_VALUE);
         }
     }
 
@@ -77,7 +90,9 @@ final class FaultyGroups implements Groups {
 
     @Override
     public CompletableFuture<ByteString> query(int group, ByteString query) {
-        return groups.query(group, query);
+        return queriesLeft.getAndDecrement() > 0
+                ? groups.query(group, query)
+                : CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("injected"));
     }
 
     @Override
