@@ -5,6 +5,7 @@ import io.tallyhouse.catalog.home.AuditLog;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
@@ -12,6 +13,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What the routes work with. */
@@ -35,14 +37,17 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
     /**
      * As {@link #onTable}, but a {@code table-uuid} needs no look-up, so a resend finds its answer even after a rename.
      *
+     * @param key the one under which a table keeps the post
      * @param binding the key under which the name keeps a refusal of the post; see {@link Names#postTo}
      */
-    public <T> T onPostedTable(Request request, Optional<RequestKey> binding, Function<TableRef, T> call) {
+    public <T> T onPostedTable(Request request, Optional<RequestKey> key, Optional<RequestKey> binding, Function<TableRef, T> call) {
         Optional<String> uuid = request.query("table-uuid");
         if (uuid.isEmpty()) {
+            Predicate<TableId> hasLanded = table ->
+                    catalog.commits().firstAnswer(table, key.stream().toList()).isPresent();
             return binding.isEmpty()
                     ? onTable(request, call)
-                    : home.names().postTo(request.tenant(), request.tableName(), binding.get(), call);
+                    : home.names().postTo(request.tenant(), request.tableName(), binding.get(), hasLanded, call);
         }
         TableName name = request.tableName();
         return call.apply(new TableRef(

@@ -324,19 +324,34 @@ class ResendsIT {
         assertRefusedAgain(refused, 400);
     }
 
-    @Test
-    void aPostThatLandedGetsItsFirstAnswerOnceItsTableHasTheNameAgain() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?create=true&partition-by=none"})
+    void aPostThatLandedGetsItsFirstAnswerOnceItsTableHasTheNameAgain(String query) throws Exception {
         TableIdentifier away = TableIdentifier.of("app", "away");
         createWithId("t", "long");
-        Keyed landed = post(TABLES + "/t/events", "{'id':5000000000}");
-        landed.answer();
+        Keyed landed = post(TABLES + "/t/events" + query, "{'id':5000000000}");
+        JsonNode first = landed.answer();
         tenant.renameTable(NAME, away);
         createWithId("t", "int");
         landed.send();
         tenant.dropTable(NAME);
         tenant.renameTable(away, NAME);
 
-        KnownBug.stillFails("use a new key", landed::answer);
+        assertThat(landed.answer()).isEqualTo(first);
+        assertThat(post(TABLES + "/t/events", "{'id':1}").answer().get("snapshot-id").asLong()).isEqualTo(2);
+    }
+
+    /** The last request is the copy that has waited in a paused node. */
+    @Test
+    void aPostThatFoundNoTableDoesNotLandBesideItsReplacement() throws Exception {
+        Keyed refused = post(TABLES + "/t/events", "{'id':1}");
+        assertThat(refused.send().statusCode()).isEqualTo(404);
+        createWithId("t", "long");
+        post(TABLES + "/t/events", "{'id':1}").answer();
+
+        HttpResponse<String> late = refused.send();
+
+        KnownBug.stillFails("the late copy", () -> assertThat(late.statusCode()).as("the late copy").isNotEqualTo(200));
     }
 
     @Test

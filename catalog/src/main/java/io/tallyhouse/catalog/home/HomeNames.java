@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,9 @@ final class HomeNames implements Names {
     }
 
     @Override
-    public <T> T postTo(Tenant tenant, TableName name, RequestKey key, Function<TableRef, T> call) {
-        return onTable(tenant, Kind.TABLE, name, table -> posts.post(tenant, table, name, key, call));
+    public <T> T postTo(
+            Tenant tenant, TableName name, RequestKey key, Predicate<TableId> hasLanded, Function<TableRef, T> call) {
+        return onTable(tenant, Kind.TABLE, name, table -> posts.post(tenant, table, name, key, hasLanded, call));
     }
 
     @Override

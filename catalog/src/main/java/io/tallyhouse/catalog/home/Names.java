@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The names of tables and views, from any node. A change that is resent with its request key gets the first answer,
@@ -42,8 +43,10 @@ public interface Names {
      * As {@link #onTable}, for a keyed post. One that a table has refused is refused by every later table of the name.
      *
      * @param key tells this post from every other of the tenant's
+     * @param hasLanded whether a table has the post already, in which case no other's refusal counts
      */
-    <T> T postTo(Tenant tenant, TableName name, RequestKey key, Function<TableRef, T> call);
+    <T> T postTo(
+            Tenant tenant, TableName name, RequestKey key, Predicate<TableId> hasLanded, Function<TableRef, T> call);
 
     /** @param definition gets the new id, from which the location follows */
     TableId create(

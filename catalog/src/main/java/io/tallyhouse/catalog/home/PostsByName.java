@@ -17,6 +17,7 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Makes a table's refusal of a post by name hold for the name's later tables too. The home shard keeps it before the
@@ -35,7 +36,13 @@ final class PostsByName {
         this.settler = settler;
     }
 
-    <T> T post(Tenant tenant, TableRef table, TableName name, RequestKey key, Function<TableRef, T> call) {
+    <T> T post(
+            Tenant tenant,
+            TableRef table,
+            TableName name,
+            RequestKey key,
+            Predicate<TableId> hasLanded,
+            Function<TableRef, T> call) {
         Post post = new Post(tenant, table.id(), name, key);
         Long known = clean.getIfPresent(table);
         if (known != null) {
@@ -53,10 +60,17 @@ final class PostsByName {
         if (!naming.name().equals(Optional.of(name))) {
             throw Kind.TABLE.missing(name);
         }
-        if (!settler.shards()
-                .query(tenant, HomeQuery.newBuilder().setRefusedPost(post.lookup()))
-                .getMore()) {
-            clean.put(table, naming.version());
+        try {
+            if (!settler.shards()
+                    .query(tenant, HomeQuery.newBuilder().setRefusedPost(post.lookup()))
+                    .getMore()) {
+                clean.put(table, naming.version());
+            }
+        } catch (RequestException refusal) {
+            // It may have landed here before the name passed to the table that refused it.
+            if (!refusal.failure().isKept() || !hasLanded.test(table.id())) {
+                throw refusal;
+            }
         }
         return keepingRefusal(post, table.atNameVersion(naming.version()), call);
     }

@@ -61,7 +61,7 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
     private Optional<Receipt> append(Optional<RequestKey> binding) {
         return unless(
                 Failure.NO_SUCH_TABLE,
-                () -> backend.onPostedTable(request, binding, table -> sink.append(table, post)));
+                () -> backend.onPostedTable(request, post.key(), binding, table -> sink.append(table, post)));
     }
 
     /** The events land first and the name second, so a post that fails leaves no table. Empty if the name is taken. */

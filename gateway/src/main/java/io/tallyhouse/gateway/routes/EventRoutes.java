@@ -55,6 +55,7 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
     private Receipt append(Request request, EventPost post) {
         return backend.onPostedTable(
                 request,
+                post.key(),
                 post.key().map(key -> BindingKeys.of(request, key, "append")),
                 table -> sink.append(table, post));
     }

@@ -26,7 +26,7 @@ public record FileRoutes(Backend backend, FileSink sink, BiFunction<TableId, Res
     private Response post(Request request) {
         Optional<RequestKey> key = request.requestKey();
         boolean trustFooter = request.query("trust-footer").equals(Optional.of("true"));
-        return backend.onPostedTable(request, key.map(given -> BindingKeys.of(request, given, "file")), table -> {
+        return backend.onPostedTable(request, key, key.map(given -> BindingKeys.of(request, given, "file")), table -> {
             Receipt receipt = sink.append(table, request.body(), trustFooter, key);
             String reply = "{\"snapshot-id\":" + receipt.snapshotId() + ",\"rows\":" + receipt.rows() + "}";
             return namingLeader.apply(table.id(), Response.json(reply.getBytes(US_ASCII)));
