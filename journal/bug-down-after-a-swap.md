@@ -6,7 +6,9 @@
 
 **Cause.** `NodeProcesses.isNode` goes by a node's working directory, so that it finds the nodes of a directory that was renamed.
 
-**Fix.** None yet. Accepting the configured path as well was considered and not tried: `down` on a new cluster at the old path would then stop the moved cluster's nodes.
-`down` on the directory that was moved aside does stop them.
+**Fix.** Once `down` has stopped the directory's own nodes, it looks for processes that were started with its nodes' files by path. If any is left, it fails, and names each with its pid.
+It does not stop them, since the directory that was moved away may be another cluster's. `down` on that directory stops them.
 
-**Test.** `UpAndDownIT#downDoesNotSucceedWhileNodesRunOnADirectoryThatWasSwapped`, which is expected to fail.
+**Cost.** `down` also fails for a new cluster at the former path of one that still runs, after it has stopped the new one.
+
+**Test.** `UpAndDownIT#downDoesNotSucceedWhileNodesRunOnADirectoryThatWasSwapped` was an expected failure.

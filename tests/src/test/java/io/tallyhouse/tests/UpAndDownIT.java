@@ -9,7 +9,6 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import io.tallyhouse.node.local.PortRange;
@@ -208,13 +207,12 @@ class UpAndDownIT {
             Files.copy(aside.resolve("node1.properties"), directory.resolve("node1.properties"));
             Files.copy(aside.resolve("cluster.json"), directory.resolve("cluster.json"));
 
-            boolean succeeded = run("down", "--dir", directory).exitCode() == 0;
+            fail("node1 (pid " + cluster.nodes().getFirst().pid() + ")", "down", "--dir", directory);
 
-            KnownBug.stillFails(
-                    "left a node running",
-                    () -> assertThat(succeeded && running(cluster).findAny().isPresent())
-                            .as("down succeeded, and left a node running")
-                            .isFalse());
+            assertThat(running(cluster)).hasSize(1);
+            succeed("down", "--dir", aside);
+            assertThat(running(cluster)).isEmpty();
+            succeed("down", "--dir", directory);
         } finally {
             Files.move(directory, parent.resolve("restored"));
             Files.move(aside, directory);

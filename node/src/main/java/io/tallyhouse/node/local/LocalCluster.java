@@ -118,8 +118,18 @@ public final class LocalCluster implements AutoCloseable {
         List<ClusterFile.Entry> nodes = ClusterFile.read(directory).nodes();
         Layout layout = Layout.in(directory);
         try (FileChannel _ = lock(layout)) {
-            new NodeProcesses(layout, Lifetime.DETACHED, List.of())
-                    .stop(nodes.stream().map(ClusterFile.Entry::id).toList());
+            NodeProcesses processes = new NodeProcesses(layout, Lifetime.DETACHED, List.of());
+            processes.stop(nodes.stream().map(ClusterFile.Entry::id).toList());
+            // They may be another cluster's, so they are not stopped.
+            List<String> left = nodes.stream()
+                    .flatMap(node ->
+                            processes.pidsStartedAs(node.id()).stream().map(pid -> node.id() + " (pid " + pid + ")"))
+                    .toList();
+            if (!left.isEmpty()) {
+                throw Failure.CONFLICT.because(
+                        "%s was moved or replaced under nodes that still run: %s; run `down` on the directory that they were started in, wherever it is now, or end those processes"
+                                .formatted(directory, String.join(", ", left)));
+            }
         }
     }
 

@@ -76,11 +76,7 @@ final class NodeProcesses {
                 .omitEmptyStrings()
                 .split(System.getenv().getOrDefault("TALLYHOUSE_JAVA_OPTS", ""))
                 .forEach(command::add);
-        command.addAll(List.of(
-                "io.tallyhouse.node.Main",
-                "node",
-                "--config",
-                layout.configFile(node).toString()));
+        command.addAll(nodeArguments(node));
         command.addAll(options);
 
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -130,8 +126,28 @@ final class NodeProcesses {
         }
     }
 
+    /** Those that were given this node's file by its path, even if another directory has taken that path since. */
+    List<Long> pidsStartedAs(String node) {
+        return ProcessHandle.allProcesses()
+                .filter(process -> Collections.indexOfSubList(arguments(process), nodeArguments(node)) >= 0)
+                .map(ProcessHandle::pid)
+                .toList();
+    }
+
+    private List<String> nodeArguments(String node) {
+        return List.of(
+                "io.tallyhouse.node.Main",
+                "node",
+                "--config",
+                layout.configFile(node).toString());
+    }
+
+    private static List<String> arguments(ProcessHandle process) {
+        return process.info().arguments().map(List::of).orElse(List.of());
+    }
+
     private boolean isNode(ProcessHandle process, String node) {
-        List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+        List<String> arguments = arguments(process);
         return Collections.indexOfSubList(arguments, List.of("io.tallyhouse.node.Main", "node")) >= 0
                 && arguments.stream()
                         .filter(argument -> argument.endsWith(node + ".properties"))
