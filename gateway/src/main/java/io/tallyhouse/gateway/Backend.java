@@ -40,7 +40,8 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
      * @param key the one under which a table keeps the post
      * @param binding the key under which the name keeps a refusal of the post; see {@link Names#postTo}
      */
-    public <T> T onPostedTable(Request request, Optional<RequestKey> key, Optional<RequestKey> binding, Function<TableRef, T> call) {
+    public <T> T onPostedTable(
+            Request request, Optional<RequestKey> key, Optional<RequestKey> binding, Function<TableRef, T> call) {
         Optional<String> uuid = request.query("table-uuid");
         if (uuid.isEmpty()) {
             Predicate<TableId> hasLanded = table ->

@@ -338,7 +338,11 @@ class ResendsIT {
         tenant.renameTable(away, NAME);
 
         assertThat(landed.answer()).isEqualTo(first);
-        assertThat(post(TABLES + "/t/events", "{'id':1}").answer().get("snapshot-id").asLong()).isEqualTo(2);
+        assertThat(post(TABLES + "/t/events", "{'id':1}")
+                        .answer()
+                        .get("snapshot-id")
+                        .asLong())
+                .isEqualTo(2);
     }
 
     /** The last request is the copy that has waited in a paused node. */
@@ -351,7 +355,9 @@ class ResendsIT {
 
         HttpResponse<String> late = refused.send();
 
-        KnownBug.stillFails("the late copy", () -> assertThat(late.statusCode()).as("the late copy").isNotEqualTo(200));
+        KnownBug.stillFails(
+                "the late copy",
+                () -> assertThat(late.statusCode()).as("the late copy").isNotEqualTo(200));
     }
 
     @Test
