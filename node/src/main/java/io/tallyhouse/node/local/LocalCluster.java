@@ -126,7 +126,7 @@ public final class LocalCluster implements AutoCloseable {
                             processes.pidsStartedAs(node.id()).stream().map(pid -> node.id() + " (pid " + pid + ")"))
                     .toList();
             if (!left.isEmpty()) {
-                throw Failure.CONFLICT.because(
+                throw new IOException(
                         "%s was moved or replaced under nodes that still run: %s; run `down` on the directory that they were started in, wherever it is now, or end those processes"
                                 .formatted(directory, String.join(", ", left)));
             }
