@@ -1,9 +1,9 @@
 # Of tenants that were deleted at once, only one was removed
 
-**Found by** a reading of the code (by a model), in a search for the mistake that made [listings miss renames](bug-listing-beside-busy-renames.md). The tests then showed it.
+**Found by** a reading of the code (by a model), in a search for the mistake that made [listings miss renames](bug-listing-beside-busy-renames.md). An independent tester (a model), on the core, met it separately on three nodes.
 
 **How it showed.** Three tenants with a table each were deleted in one log entry. All were locked out, but not all were removed: a tenant stayed `deleting`, and kept its name.
-Of three request keys that were kept in one entry, two were never forgotten. It was not tried on separate processes.
+Of three request keys that were kept in one entry, two were never forgotten.
 
 **Cause.** A home shard's chore was keyed by the time at which it falls due and by its log index. All commands of one entry share both, so each chore replaced the one before it.
 By the code, the same could lose the chore that finishes a suspension, a change of retention or a change of name whose request has died.
@@ -15,4 +15,4 @@ Chores that were already lost do not come back. Deleting such a tenant again tak
 
 **Cost.** A chore's key and id each grow by eight bytes. Speed was not measured.
 
-**Tests.** Both cases of `ChoresTest` failed before the fix.
+**Tests.** Both cases of `ChoresTest` failed before the fix. With it, the tester's script saw all 36 tenants removed.

@@ -1,6 +1,6 @@
 # A listing misses or repeats a table while renames go on
 
-**Found by** an independent tester (a model), on the fixes.
+**Found by** an independent tester (a model), on the fixes. Another, on the core, showed that one rename was enough.
 
 **How it showed.** On three nodes with no faults, six clients each kept renaming one of twelve tables. Of 166 listings, 29 lacked a table
 or had one under two names. A listing of one page lacked a table too.
