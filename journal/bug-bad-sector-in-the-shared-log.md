@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `BadSectorTest`, on the simulation's disk.
+
+**The finder's script demands more than the promise.** It fails when the oldest segment is the very first, since it fails reads by path, and the new log's first segment has that path too.
+A real bad sector moves with the file that is set aside. I first blamed rows that name a single voter, but every group had three, and `log.damaged` was there.
