@@ -1,6 +1,6 @@
 # A restarted node served a key that it had refused
 
-**Found by** `./tallyhouse torture --all --seconds 3600 --seed 107` on `9c81a13a`.
+**Found by** `./tallyhouse torture --all --seconds 3600 --seed 107` on `9c81a13a`. An independent tester (a model), on the operator's tools, found the gap in a first reading too.
 
 **How it showed.** At 497 s, node3 answered 404 to the storage credentials of two secrets that had been revoked over two minutes earlier. It had refused one of them with 403 half a minute before.
 The checker was right: only those who may read an object are told that it does not exist.
@@ -19,4 +19,5 @@ A node saved nothing if its first reading already lacked the secret, though it r
 The checker is unchanged and makes no such exception, so torture can still report it.
 
 **Tests.** `KeyringLeaseTest#aSecretThatWasRefusedOnAFirstReadingStaysRefusedAfterARestart`, `#soDoesATenantThatWasSuspended` and `#aSecretThatCameAndWentBetweenTwoReadingsIsRememberedAsEnded` failed before the fix.
-`HomeOutageIT#aNodeThatHasRefusedARevokedKeyRefusesItAfterARestartWithoutTheHomeShard` runs the first on real nodes. Its first draft passed without the fix, because the node had seen the secret before it was revoked.
+`HomeOutageIT#aNodeThatHasRefusedARevokedKeyRefusesItAfterARestartWithoutTheHomeShard` runs the first on real nodes, and fails without the fix. Its first draft passed without the fix, because the node had seen the secret before it was revoked.
+In the tester's script on five nodes, the restarted node now refuses every read.

@@ -20,3 +20,6 @@ So does a reboot before the pact is settled if the third node is silent, and not
 
 **Tests.** All five cases of `AbsenceTest#besideAnEmptyDiskTheOthersMayRebootWhileALaggardIsStillCopying` failed before the fix, two of them with the run's very message.
 `#anOldDisksHalfOfAnEarlierPactDoesNotPassForOneOfThePresent` fails with the rejected fix. The halves' stages in the run were read from its logs, and not from its disks.
+
+Nine minutes of `torture --seed 107 --faults empty_disk_beside_laggard,power_off_all --with revocation`, at a load near 100, then struck ten faults and kept every promise.
+That run was light, with 2,022 commits, and was not tried without the fix. The whole hour had not been repeated when this was written.
