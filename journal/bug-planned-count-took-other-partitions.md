@@ -15,4 +15,4 @@ could also mean another column, or the same column as a `float`, since the reque
 **Cost.** Those plans are refused at the head until the next commit, and for good on the older snapshots. So are the later pages of a plan whose partition column is renamed meanwhile, and a Java plan that compares a partition column with an infinite float, which the library cannot bind from JSON.
 For such a condition, Java now misses a misfiled row as it does when it reads the manifests, such as an infinite time that release 0.1.0 filed with the nulls. A plan's token has two more fields. Nothing was timed.
 
-**Test.** `PlanningModeIT#aPlanForJavaHoldsOnlyThePartitionsThatItsFilterSelects`. The tester's script was run again with Spark, and with partitions of eight more types. Every answer was that of a client that reads the manifests, apart from those refusals.
+**Test.** `PlanningModeIT#aPlanForJavaHoldsOnlyThePartitionsThatItsFilterSelects`, which failed before. The tester's script was run again with Spark, and with partitions of eight more types. Every answer was that of a client that reads the manifests, apart from those refusals.

@@ -14,6 +14,7 @@ import io.tallyhouse.tests.harness.TestCluster;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.IcebergBuild;
@@ -64,17 +65,22 @@ class PlanningModeIT {
         URI url = CLUSTER.nodes().getFirst().url();
         TenantCredentials credentials = CLUSTER.newTenant();
         Tenant tenant = CLUSTER.client().tenant(credentials);
-        Schema schema = new Schema(
-                optional(1, "p", Types.IntegerType.get()),
-                optional(2, "at", Types.TimestampType.withZone()),
-                optional(3, "other", Types.IntegerType.get()));
+        List<Types.NestedField> columns = new ArrayList<>();
+        columns.add(optional(1, "p", Types.IntegerType.get()));
+        columns.add(optional(2, "other", Types.IntegerType.get()));
+        // The time comes too late to have statistics, which would rule its nulls out.
+        while (columns.size() < 100) {
+            columns.add(optional(columns.size() + 1, "c" + columns.size(), Types.IntegerType.get()));
+        }
+        columns.add(optional(101, "at", Types.TimestampType.withZone()));
+        Schema schema = new Schema(columns);
         GenericRecord row = GenericRecord.create(schema);
         String midnight = "2027-01-01T00:00:00+00:00";
         tenant.createTable(
                         name("events"),
                         schema,
                         PartitionSpec.builderFor(schema).identity("p").day("at").build(),
-                        Map.of("write.metadata.metrics.default", "none", "compaction.enabled", "false"))
+                        Map.of("compaction.enabled", "false"))
                 .append(List.of(
                         row.copy("p", 1, "at", OffsetDateTime.parse(midnight)),
                         row.copy("p", 2, "at", OffsetDateTime.parse(midnight).minusDays(1)),
