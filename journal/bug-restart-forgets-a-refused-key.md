@@ -17,6 +17,7 @@ A node saved nothing if its first reading already lacked the secret, though it r
 
 **What is left.** A node that has never heard of the revocation, as on an empty disk, still serves that secret's pinned reads while it cannot reach the home shard. Refusing would end every pinned query there.
 The checker is unchanged and makes no such exception, so torture can still report it.
+`KeyringLeaseTest#aNodeThatNeverHeardOfARevocationStopsItsPinsInAnOutage` is its expected failure.
 
 **Tests.** `KeyringLeaseTest#aSecretThatWasRefusedOnAFirstReadingStaysRefusedAfterARestart`, `#soDoesATenantThatWasSuspended` and `#aSecretThatCameAndWentBetweenTwoReadingsIsRememberedAsEnded` failed before the fix.
 `HomeOutageIT#aNodeThatHasRefusedARevokedKeyRefusesItAfterARestartWithoutTheHomeShard` runs the first on real nodes, and fails without the fix. Its first draft passed without the fix, because the node had seen the secret before it was revoked.

@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,6 +97,20 @@ class KeyringLeaseTest {
 
         MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(NEW));
         restarted.confirmForPin(OLD);
+    }
+
+    @Test
+    void aNodeThatNeverHeardOfARevocationStopsItsPinsInAnOutage() {
+        lease.confirm(OLD);
+        home = () -> keyring(NEW);
+        pass(120_000);
+
+        KeyringLease restarted = restartInAnOutage();
+
+        restarted.confirmForPin(NEW);
+        KnownBug.stillFails(
+                "Expecting code to raise a throwable",
+                () -> MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD)));
     }
 
     @Test
