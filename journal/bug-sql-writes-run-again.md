@@ -28,10 +28,9 @@ fail without the marking. `#aNodeThatRebootsAloneSparesOpenWritesWhenItComesToLe
 The empty file `doubt` now stays in the data directory until the doubt is settled. A node that cannot write that file starts all the same, and has the old gap.
 `QueryLedgerTest#aNodeThatCrashesBeforeItsDoubtIsNotedStillHasIt` failed without the file.
 
-**Open: a cancelled write can land once.** The copy was made while the write was committing. It then lost a conflict, and was cancelled before its next try. The rebuilt ledger has it sent again, and it lands if
-its table's shard has also gone back to before the conflict. No node then knows of the cancel. Never resending would turn every write that was committing at a power cut into a 500, and we did not try it.
-`WorkerTest#aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild` is expected to fail.
+**A cancelled write could land once.** The copy was made while the write was committing. It then lost a conflict, and was cancelled before its next try. The rebuilt ledger had it sent again, and it landed if
+its table's shard had also gone back to before the conflict. No node then knows of the cancel. Now a rebuild, or a backup that is seen to be one, marks the committing queries, and the worker that takes one ends it with 500 unsent.
+The cost is that 500, where a resend used to learn the outcome. After a power cut the change is still resent, so the gap stays for volumes that are rolled back block by block, which look the same.
+`WorkerTest#aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild` failed before the fix. It was not run on real nodes.
 
-**Open: a resent submission can write twice.** A rebuild loses the keys of the queries that were submitted after its copy, so a client that is still resending one makes a new query. If the table's shard lost nothing, the rows are there twice.
-A UUIDv7 from before the rebuild could be distrusted, but that would fail the new writes of a client whose clock is behind, and would not cover other keys. We did not try it.
-`QueryLedgerTest#aResentSubmissionThatARebuildLostDoesNotWriteAgain` is expected to fail.
+**A resent submission could write twice.** That has [a file of its own](bug-resent-sql-write-lands-twice.md).

@@ -77,6 +77,9 @@ final class Attempts {
             return; // A resend.
         }
         Query.Builder ended = QueryStates.ended(held(end.getId(), end.getAttempt(), edits), state, edits.now());
+        if (end.getOnlyReads()) {
+            ended.clearMayHaveEnded();
+        }
         edits.put(
                 end.hasResult() ? ended.setResult(end.getResult()).setProgress(1) : ended.setProblem(end.getProblem()));
     }

@@ -18,7 +18,7 @@ final class QueryKeys {
         /** Tenant, inverted id, so that the newest come first. */
         QUERY(0xE0),
         JOB(0xE1),
-        /** Tenant, the key's text. This and every later kind but the last two hold a query's id. */
+        /** Tenant, the key's text. This and the next four kinds hold a query's id. */
         REQUEST_KEY(0xE2),
         /** As {@link #QUERY}, for those that have not ended. */
         OPEN(0xE3),
@@ -33,7 +33,9 @@ final class QueryKeys {
         /** Running queries, when last served, tenant: the tenants that wait, in the order of their turns. */
         TURN(0xE8),
         /** The last {@link LedgerDoubt} that was noted. */
-        DOUBT(0xE9);
+        DOUBT(0xE9),
+        /** The wall time at which the ledger last went on from an old copy. */
+        REBUILT_AT(0xEA);
 
         private final byte marker;
 

@@ -29,6 +29,7 @@ public record QueryLedger(Groups groups) {
     /** A resend with the same key gets the query that the first made. */
     public QueryRecord submit(QueryCommand.Submit.Builder submit) {
         noteLeadersDoubt();
+        submit.setMayBeResent(!submit.getKey().getKey().equals(submit.getId().getUuid()));
         return propose(QueryCommand.newBuilder().setSubmit(submit)).getRecords(0);
     }
 

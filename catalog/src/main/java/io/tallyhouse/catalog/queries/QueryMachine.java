@@ -37,7 +37,7 @@ public final class QueryMachine implements StateMachine {
 
     @Override
     public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
-        Rollbacks.distrustOpenQueries(new QueryEdits(rows, position));
+        Rollbacks.rebuilt(new QueryEdits(rows, position));
     }
 
     private static QueryReply.Builder run(QueryCommand command, QueryEdits edits) {

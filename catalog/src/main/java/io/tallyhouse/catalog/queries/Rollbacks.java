@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.queries;
 
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.Query;
@@ -9,29 +10,40 @@ import io.tallyhouse.replication.Rows;
 import java.util.Arrays;
 
 /**
- * What becomes of the queries that were open when the ledger may have gone back in time. Such a query may still read,
- * and resend a change that it had saved with its key. It never makes a new change, or claims to have changed nothing.
+ * What becomes of the queries that were first sent before the ledger may have gone back in time. Such a query may still
+ * read. It never makes a new change, and no write among them claims to have changed nothing.
  */
 final class Rollbacks {
-    private static final Problem UNKNOWN_OUTCOME = QueryStates.problem(
-            Failure.UNKNOWN.because(
-                    "a write may or may not have landed: the query was open when the cluster was rebuilt, restored or rebooted"));
+    private static final Problem UNKNOWN_OUTCOME = QueryStates.problem(Failure.UNKNOWN.because(
+            "a write may or may not have landed: the query or its key dates from before the cluster was rebuilt,"
+                    + " restored or rebooted; check its effect, and use a new key to run it again"));
 
     private Rollbacks() {}
 
-    static void distrustOpenQueries(QueryEdits edits) {
-        edits.read().open().forEach(query -> edits.put(query.toBuilder().setMayHaveEnded(true)));
+    /** A saved change is not resent, since its table may have gone back too, and forgotten that it refused it. */
+    static void rebuilt(QueryEdits edits) {
+        edits.rows().put(Kind.REBUILT_AT.start(), Longs.toByteArray(edits.now().wallTimeMs()));
+        for (Query query : edits.read().open()) {
+            edits.put(query.toBuilder().setMayHaveEnded(true).setMayNotResend(query.getCommitting()));
+        }
+    }
+
+    /** Whether an unknown key is dated before the last rebuild. A margin would fail the first writes after it. */
+    static boolean mayHaveLost(String key, Rows rows) {
+        long timeMs = KeyLifetimes.timeMs(key);
+        byte[] rebuiltAt = rows.get(Kind.REBUILT_AT.start());
+        return timeMs != 0 && rebuiltAt != null && timeMs < Longs.fromByteArray(rebuiltAt);
     }
 
     static boolean isNoted(long doubt, Rows rows) {
         return Arrays.equals(rows.get(Kind.DOUBT.start()), Longs.toByteArray(doubt));
     }
 
-    /** Only once, since the queries that are submitted afterwards are sound. */
+    /** Only once, since later queries are sound. It is most likely a power cut, so saved changes are still resent. */
     static void note(long doubt, QueryEdits edits) {
         if (!isNoted(doubt, edits.rows())) {
             edits.rows().put(Kind.DOUBT.start(), Longs.toByteArray(doubt));
-            distrustOpenQueries(edits);
+            edits.read().open().forEach(query -> edits.put(query.toBuilder().setMayHaveEnded(true)));
         }
     }
 

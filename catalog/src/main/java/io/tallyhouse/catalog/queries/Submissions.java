@@ -39,6 +39,7 @@ final class Submissions {
                 .setLifetimes(submit.getLifetimes())
                 .setRequestKey(key.getKey())
                 .setFingerprint(key.getFingerprint())
+                .setMayHaveEnded(submit.getMayBeResent() && Rollbacks.mayHaveLost(key.getKey(), edits.rows()))
                 .setSubmittedAtMs(now.wallTimeMs())
                 .setDeadlineMs(deadlineMs)
                 .setDueMs(deadlineMs));

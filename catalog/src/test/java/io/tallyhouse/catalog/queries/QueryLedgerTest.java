@@ -252,7 +252,7 @@ class QueryLedgerTest {
     @Test
     void aResentSubmissionThatARebuildLostDoesNotWriteAgain() {
         Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
-        String key = new UUID(groups.clock().millis() << 16 | 0x7000, Long.MIN_VALUE).toString();
+        String key = datedKey();
         assertMayCommit(submit(ledger, 1, key));
         groups.advance(Duration.ofMinutes(10));
         rebuild.run();
@@ -260,7 +260,51 @@ class QueryLedgerTest {
         submit(ledger, 1, key);
 
         Query resent = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        assertMayNotCommit(resent);
+        assertThat(submit(ledger, 1, key)).isEqualTo(resent.getId());
+        assertMayCommit(submit(ledger, 1, datedKey()));
+    }
+
+    @Test
+    void norDoesOneWhoseKeyHasNoDate() {
+        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        assertMayCommit(submit(ledger, 1, "undated"));
+        groups.advance(Duration.ofMinutes(10));
+        rebuild.run();
+
+        submit(ledger, 1, "undated");
+
+        Query resent = take(Room.FOR_ANYONE).orElseThrow().getQuery();
         KnownBug.stillFails("to raise a throwable", () -> assertMayNotCommit(resent));
+    }
+
+    @Test
+    void aRebuildSparesResentReadsAndTheKeysThatNodesMake() {
+        String clients = datedKey();
+        groups.advance(Duration.ofMillis(1));
+        String nodes = datedKey();
+        groups.advance(Duration.ofMillis(1));
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        QueryId read = submit(ledger, 1, clients);
+        finish(take(Room.FOR_ANYONE).orElseThrow().getQuery());
+
+        assertThat(state(read)).isEqualTo(Query.State.FINISHED);
+        assertMayCommit(submit(ledger, 1, nodes, nodes));
+    }
+
+    @Test
+    void aWriteThatWasSentThroughAPowerCutStillLands() {
+        String key = datedKey();
+        groups.advance(Duration.ofMinutes(1));
+
+        leader.set(new QueryMachine(new LedgerDoubt(true)));
+
+        assertMayCommit(submit(ledger, 1, key));
+    }
+
+    private String datedKey() {
+        return new UUID(groups.clock().millis() << 16 | 0x7000, Long.MIN_VALUE).toString();
     }
 
     private void assertMayCommit(QueryId id) {
@@ -331,7 +375,10 @@ class QueryLedgerTest {
     }
 
     private static QueryId submit(QueryLedger ledger, int tenant, String key) {
-        String uuid = UUID.randomUUID().toString();
+        return submit(ledger, tenant, key, UUID.randomUUID().toString());
+    }
+
+    private static QueryId submit(QueryLedger ledger, int tenant, String key, String uuid) {
         return ledger.submit(QueryCommand.Submit.newBuilder()
                         .setId(QueryId.newBuilder().setTenant(tenant).setUuid(uuid))
                         .setJob(Job.newBuilder().setSql("SELECT secret"))

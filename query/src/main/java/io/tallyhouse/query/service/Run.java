@@ -19,6 +19,7 @@ import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.Outcome;
 import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.results.PageWriter;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -43,6 +44,8 @@ final class Run {
     /** These refusals may follow a sending whose reply was lost, and do not show what became of it. */
     private static final Set<Failure> BEFORE_THE_KEY =
             Set.of(Failure.UNAUTHENTICATED, Failure.FORBIDDEN, Failure.EXPIRED);
+
+    private static final Set<Failure> PIN_IS_GONE = Set.of(Failure.NOT_FOUND, Failure.EXPIRED);
 
     private final Query query;
     private final Job job;
@@ -107,6 +110,7 @@ final class Run {
         String outcome = "lost";
         try {
             QueryCommand.End.Builder end = outcome().setId(query.getId()).setAttempt(query.getAttempt());
+            end.setOnlyReads(end.hasProblem() && onlyReads());
             persist(() -> othersWaiting = workshop.ledger().end(end));
             outcome = end.hasResult() ? "finished" : "failed";
         } catch (InterruptedException | RequestException lost) {
@@ -117,6 +121,10 @@ final class Run {
     }
 
     private QueryCommand.End.Builder outcome() throws InterruptedException {
+        if (query.getMayNotResend()) {
+            return QueryCommand.End.newBuilder().setProblem(problem(Failure.UNKNOWN.because("it was not resent")));
+        }
+        boolean mayStartOver = query.getMayHaveEnded() && !checkpoint.isEmpty() && onlyReads();
         for (int tries = 1; ; tries++) {
             RequestException failure;
             try {
@@ -131,11 +139,28 @@ final class Run {
             }
             // The interrupt may have surfaced as any failure, which must not become the query's.
             requireHeld();
-            if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : tries >= MAX_TRIES)) {
+            if (mayStartOver && PIN_IS_GONE.contains(failure.failure())) {
+                mayStartOver = false;
+                dropPins();
+            } else if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : tries >= MAX_TRIES)) {
                 return QueryCommand.End.newBuilder().setProblem(problem(failure));
             }
             Thread.sleep(pause(tries));
         }
+    }
+
+    private boolean onlyReads() {
+        return !committing && Statements.onlyReads(job.getSql());
+    }
+
+    /** A run that the ledger has forgotten may have ended, and released some or all of them. */
+    private void dropPins() {
+        try {
+            workshop.engine().release(workshop.submitters().actingFor(query), checkpoint);
+        } catch (RequestException failure) {
+            LOG.info("the pins of query {} are left to end: {}", query.getId().getUuid(), failure.getMessage());
+        }
+        checkpoint = ByteString.EMPTY;
     }
 
     /** A commit cannot be cancelled and outlives the deadline, so nothing else would ever free its slot. */

@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
@@ -19,7 +20,6 @@ import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -50,6 +50,7 @@ class WorkerTest {
     }
 
     private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
+    private static final ByteString PINS = ByteString.copyFromUtf8("the pins");
     private static final Outcome ONE_ROW_CHANGED = new Outcome(false, 1, 0, 0);
 
     private final MemoryGroups groups =
@@ -147,10 +148,70 @@ class WorkerTest {
             return ONE_ROW_CHANGED;
         });
 
-        ended(id);
-        KnownBug.stillFails(
-                "the changes sent",
-                () -> assertThat(sent).as("the changes sent").doesNotContain(WRITE));
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("UNKNOWN");
+        assertThat(sent).as("the changes sent").doesNotContain(WRITE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NOT_FOUND", "EXPIRED"})
+    void aReadWhosePinsALostRunReleasedStartsOverAfterARebuild(Failure pinIsGone) {
+        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        startWorker(readerOf(pinIsGone));
+
+        assertThat(ended(id).getState()).isEqualTo(Query.State.FINISHED);
+        assertThat(released).contains(PINS);
+    }
+
+    @Test
+    void butWithoutARebuildItKeepsToItsSnapshots() {
+        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
+
+        startWorker(readerOf(Failure.EXPIRED));
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("EXPIRED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT * FROM t, EXPIRED",
+        "SELECT 'never closed, EXPIRED",
+        "DROP TABLE t, UNKNOWN",
+        "WITH s AS (FROM u) INSERT INTO t FROM s, UNKNOWN"
+    })
+    void afterARebuildOnlyAWritesFailureIsUnknown(String sql, String reported) {
+        QueryId id = pinnedByADeadWorker(sql);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        startWorker(attempt -> {
+            attempt.save(PINS);
+            throw Failure.EXPIRED.because("no");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    private QueryId pinnedByADeadWorker(String sql) {
+        QueryId id = submit(sql);
+        ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
+        ledger.save(QueryCommand.Save.newBuilder()
+                .setId(id)
+                .setAttempt(1)
+                .setNumber(1)
+                .setCheckpoint(PINS));
+        groups.advance(Duration.ofMinutes(1));
+        return id;
+    }
+
+    private static Script readerOf(Failure pinIsGone) {
+        return attempt -> {
+            if (attempt.checkpoint().equals(PINS)) {
+                throw pinIsGone.because("the pin is gone");
+            }
+            attempt.save(ByteString.copyFromUtf8("new pins"));
+            return new Outcome(true, 0, 0, 0);
+        };
     }
 
     @Test
@@ -229,6 +290,10 @@ class WorkerTest {
     }
 
     private QueryId submit() {
+        return submit("INSERT INTO t VALUES (1)");
+    }
+
+    private QueryId submit(String sql) {
         QueryId id = QueryId.newBuilder()
                 .setTenant(1)
                 .setUuid(UUIDUtil.generateUuidV7().toString())
@@ -237,6 +302,7 @@ class WorkerTest {
                 .setId(id)
                 .setSubmitter(QuerySubmitters.of(new Client(
                         new io.tallyhouse.catalog.home.Tenant(1, "acme", 1), Client.FIRST, TenantRole.WRITE, 1)))
+                .setJob(Job.newBuilder().setSql(sql))
                 .setKey(RequestKey.newBuilder().setKey("k"))
                 .setLifetimes(queries.lifetimes())
                 .setMaxOpen(1));

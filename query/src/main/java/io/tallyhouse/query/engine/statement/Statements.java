@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.ArrowForms;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
@@ -19,7 +20,7 @@ public final class Statements {
     public static Plan plan(Session session) {
         Tokens tokens = Tokens.of(session.statement().sql());
         String with = withClause(tokens);
-        if (!tokens.peek(ROW_CHANGES) && !tokens.peek(OTHER_WRITES)) {
+        if (!isWrite(tokens)) {
             return new Plan.Query(query(session, tokens));
         }
         if (session.statement().readOnly()) {
@@ -33,6 +34,21 @@ public final class Statements {
             return changeRows(session, with, tokens);
         }
         return write(session, tokens);
+    }
+
+    /** A text that is too malformed to tell is never planned, so it writes nothing either. */
+    public static boolean onlyReads(String sql) {
+        try {
+            Tokens tokens = Tokens.of(sql);
+            var _ = withClause(tokens);
+            return !isWrite(tokens);
+        } catch (RequestException malformed) {
+            return true;
+        }
+    }
+
+    private static boolean isWrite(Tokens tokens) {
+        return tokens.peek(ROW_CHANGES) || tokens.peek(OTHER_WRITES);
     }
 
     static boolean isQuery(Tokens tokens) {
