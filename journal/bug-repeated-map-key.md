@@ -13,3 +13,16 @@ deleted rows would never have been erased. The Java client still gives its calle
 **Cost.** None expected, since a list is cheaper than a hash table. Not measured.
 
 **Test.** `ForeignFilesTest.keepsEveryEntryOfAMapWhoseKeyRepeats` reads the merged file with DuckDB. It failed before the fix.
+
+## In a posted file
+
+**Found by** an independent tester (a model), on the clients. A posted file with such a map was accepted. SQL's `x['a']` then gave the first value, and Spark the last.
+
+**Cause.** Posted events were checked for a repeated key, and the rows of posted files were not.
+
+**Fix.** Both now use `MapKeys`, and the file gets 400 with its row and column. Keeping only the last value would have dropped one in silence.
+A file that is not decoded is not checked: one that a writer commits itself, or posts with `trust-footer`.
+
+**Cost.** A set of keys for each decoded map of two entries or more. Not measured.
+
+**Test.** `test_files.py#test_a_map_whose_key_repeats_is_refused` failed in all eight cases before the fix.

@@ -153,6 +153,51 @@ def test_a_required_column_may_be_optional_in_a_file_that_counts_no_nulls(tenant
     assert ids_in(wide) == [1, 2]
 
 
+@pytest.mark.parametrize("is_trusted", [False, True])
+@pytest.mark.parametrize(
+    ("column", "written", "value", "row_filter"),
+    [
+        (pa.int64(), pa.int32(), 1, "c < 5000000000"),
+        (pa.float64(), pa.float32(), 0.1, "c > 0.1"),
+        (pa.decimal128(20, 2), pa.decimal128(3, 2), Decimal("1.25"), "c < 1000.00"),
+    ],
+    ids=str,
+)
+def test_a_file_with_a_narrower_type_is_rewritten_and_so_filtered_right(
+    tenant: Tenant, column: Any, written: Any, value: Any, row_filter: str, is_trusted: bool
+) -> None:
+    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", pa.schema([("c", column)]))
+    schema = pa.schema([pa.field("c", written, metadata={"PARQUET:field_id": "1"})])
+    file = parquet(pa.table([[value, None]], schema), write_page_checksum=True)
+
+    tenant.call("POST", f"namespaces/{NAMESPACE}/tables/wide/files?trust-footer={str(is_trusted).lower()}", data=file)
+
+    assert len(table.refresh().scan(row_filter).to_arrow()) == 1
+    assert stored(table) != [file]
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "key", "other"),
+    [
+        (pa.string(), "a", "b"),
+        (pa.int64(), 1, 2),
+        (pa.struct([("x", pa.string()), ("y", pa.string())]), {"x": "a", "y": ""}, {"x": "", "y": "a"}),
+        (pa.list_(pa.string()), ["null"], [None]),
+    ],
+    ids=str,
+)
+def test_a_map_whose_key_repeats_is_refused(tenant: Tenant, kind: Any, key: Any, other: Any, has_ids: bool) -> None:
+    plain = pa.schema([("c", pa.map_(kind, pa.int64()))])
+    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", plain)
+    schema = schema_to_pyarrow(table.schema()) if has_ids else plain
+
+    with pytest.raises(AssertionError, match=r"400.*row 2: column 'c' has a key twice"):
+        post(tenant, parquet(pa.table([[[(key, 1)], [(key, 1), (other, 2), (key, 3)]]], schema)))
+    assert not stored(table)
+    assert post(tenant, parquet(pa.table([[[(key, 1)], [(key, 1), (other, 2)]]], schema)))["rows"] == 2
+
+
 def test_nanoseconds_are_refused_rather_than_rounded(tenant: Tenant, wide: Table) -> None:
     with pytest.raises(AssertionError, match=r"400.*write timestamps in microseconds"):
         post(tenant, parquet(pa.table({"id": [1], "at": pa.array([1], pa.timestamp("ns", "UTC"))})))

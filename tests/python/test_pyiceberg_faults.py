@@ -223,6 +223,22 @@ def test_narrows_a_constant_to_the_type_of_an_older_file(table_of: MakeTable) ->
     assert found(table, check("lt", 2**40)) == [1, None]
 
 
+def test_rounds_a_constant_to_the_float_of_an_older_file(table_of: MakeTable) -> None:
+    table = table_of(types.FloatType())
+    table.transaction().set_properties({"write.metadata.metrics.default": "none"}).commit_transaction()
+    append(table, [{"c": 0.1}, {"c": 0.5}])
+    table.update_schema().update_column("c", types.DoubleType()).commit()
+    assert all(float(value) > 0.1 for value in found(table))
+    assert found(table, check("gt", 0.1)) == ["0.5"]
+
+
+def test_cannot_compare_the_decimal_of_an_older_file_with_a_longer_constant(table_of: MakeTable) -> None:
+    table = table_of(types.DecimalType(3, 2), "1.25")
+    table.update_schema().update_column("c", types.DecimalType(20, 2)).commit()
+    with pytest.raises(pa.ArrowInvalid, match="precision"):
+        found(table, check("lt", "1000.00"))
+
+
 def test_arrow_cannot_widen_a_required_field_of_a_null_element(table_of: MakeTable) -> None:
     """It takes a file that stores the field as optional, as all of DuckDB's do. The only null is the element's."""
     table = table_of(types.ListType(2, types.StructType(types.NestedField(3, "k", INT)), False), [None])

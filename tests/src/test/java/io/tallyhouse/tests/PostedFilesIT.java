@@ -44,6 +44,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -276,6 +277,17 @@ class PostedFilesIT {
         CLUSTER.admin().changeLimits(tenant.name(), Map.of("commits", 1L));
         await().atMost(TestCluster.PATIENCE)
                 .untilAsserted(() -> assertRefused(post(table, Events.parquet(3)), 429, "'commits'"));
+    }
+
+    /** A rewrite has limits that the client's own files need not keep. */
+    @Test
+    void theFileOfAClientThatHasNotSeenAWideningIsStillKept() throws Exception {
+        Schema schema = new Schema(optional(1, "id", Types.IntegerType.get()));
+        Table stale = tenant.createTable(TableIdentifier.of(Events.NAMESPACE, "t"), schema);
+        tenant.table(stale.name()).updateSchema(change -> change.updateColumn("id", Types.LongType.get()));
+        long before = keptFiles();
+        stale.append(List.of(GenericRecord.create(schema).copy("id", 7)));
+        assertThat(keptFiles()).isEqualTo(before + 1);
     }
 
     /** A footer that passes may still lie about its values, as a commit's statistics may. */

@@ -56,6 +56,7 @@ final class ColumnFit {
     private final List<Leaf> leaves = new ArrayList<>();
     private int position;
     private boolean isStandard = true;
+    private boolean hasNarrowColumn;
 
     private ColumnFit(TableLayout layout) {
         this.layout = layout;
@@ -129,6 +130,10 @@ final class ColumnFit {
     /** Whether every column has its id and is stored as Iceberg specifies, so that any engine reads it right. */
     boolean isStandard() {
         return isStandard;
+    }
+
+    boolean hasNarrowColumn() {
+        return hasNarrowColumn;
     }
 
     private void struct(GroupType stored, GroupType identified, Types.StructType struct, Way way) {
@@ -245,6 +250,7 @@ final class ColumnFit {
             case null -> !(field.type() instanceof Types.StringType);
             default -> false;
         };
+        hasNarrowColumn |= ColumnTypes.isNarrower(stored.asPrimitiveType(), field.type());
         if (!way.inList()) {
             MetricsModes.MetricsMode mode = layout.measuredColumns().containsKey(field.fieldId())
                     ? statistics.columnMode(field.fieldId())

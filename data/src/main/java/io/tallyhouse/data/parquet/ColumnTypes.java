@@ -97,6 +97,18 @@ final class ColumnTypes {
         };
     }
 
+    /** Whether the column reads as the type only by widening. */
+    static boolean isNarrower(PrimitiveType column, Type type) {
+        return switch (type) {
+            case Types.LongType _ -> column.getPrimitiveTypeName() == PrimitiveTypeName.INT32;
+            case Types.DoubleType _ -> column.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT;
+            case Types.DecimalType decimal ->
+                column.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation stored
+                        && stored.getPrecision() < decimal.precision();
+            default -> false;
+        };
+    }
+
     static boolean isBytes(PrimitiveType column) {
         return column.getPrimitiveTypeName() == PrimitiveTypeName.BINARY
                 && !(column.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation);

@@ -46,6 +46,7 @@ public final class FileShape {
             Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED);
 
     private final boolean isStandard;
+    private final boolean hasNarrowColumn;
     private final List<Leaf> leaves;
     private final Schema schema;
     private final int specId;
@@ -56,6 +57,7 @@ public final class FileShape {
     public FileShape(PostedFooter footer, TableLayout layout) {
         ColumnFit fit = ColumnFit.of(footer.schema(), layout);
         this.isStandard = fit.isStandard();
+        this.hasNarrowColumn = fit.hasNarrowColumn();
         this.leaves = List.copyOf(fit.leaves());
         this.schema = layout.schema();
         this.specId = layout.defaultSpec().specId();
@@ -74,6 +76,11 @@ public final class FileShape {
                 .allMatch(field -> field.transform().isVoid()
                         || (field.transform().preservesOrder()
                                 && !isFloating(spec.schema().findType(field.sourceId()))));
+    }
+
+    /** Whether a column is stored in a narrower type than the table's, to which PyIceberg then narrows a filter too. */
+    public boolean hasNarrowColumn() {
+        return hasNarrowColumn;
     }
 
     /**

@@ -107,7 +107,11 @@ public final class PostedFooter {
 
     /** Whether only decoding can show that no bound leaves a NaN out. Java's writers make a NaN the upper bound. */
     public boolean mayHideNans() {
-        return hasBoundedFloats && !(metadata.isSetCreated_by() && metadata.created_by.startsWith("parquet-mr "));
+        return hasBoundedFloats && !isByJava();
+    }
+
+    public boolean isByJava() {
+        return metadata.isSetCreated_by() && metadata.created_by.startsWith("parquet-mr ");
     }
 
     /** What the writer has noted in the footer under a key. */

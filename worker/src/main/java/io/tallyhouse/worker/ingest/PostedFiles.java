@@ -63,12 +63,7 @@ final class PostedFiles implements AutoCloseable {
     List<NewObject> prepare(TableId table, TableLayout layout, byte[] content, boolean trustFooter) {
         String location = NewObject.newLocation(table, homeGroups.get());
         Optional<NewObject> whole = withFooter(
-                        table,
-                        content,
-                        footer -> shape(table, layout, footer)
-                                .describe(footer, location)
-                                .filter(_ -> ArrowHints.arePlain(footer))
-                                .map(file -> new Described(file, footer.hasChecksums() && !footer.mayHideNans())))
+                        table, content, footer -> describe(shape(table, layout, footer), footer, location, trustFooter))
                 .flatMap(described -> trustFooter && described.mayBeTrusted()
                         ? Optional.of(described.file())
                         : rewriters.run(table.tenant(), memory -> audit(table, layout, content, location, memory)))
@@ -89,6 +84,19 @@ final class PostedFiles implements AutoCloseable {
         checkers.close();
         rewriters.close();
         readers.close();
+    }
+
+    /** Empty if the footer shows that the file must be rewritten. */
+    private static Optional<Described> describe(
+            FileShape shape, PostedFooter footer, String location, boolean trustFooter) {
+        // The Java client writes narrow columns until it has seen a widening, and a rewrite's limits could refuse its
+        // file.
+        if (shape.hasNarrowColumn() && !(trustFooter && footer.isByJava())) {
+            return Optional.empty();
+        }
+        return shape.describe(footer, location)
+                .filter(_ -> ArrowHints.arePlain(footer))
+                .map(file -> new Described(file, footer.hasChecksums() && !footer.mayHideNans()));
     }
 
     /** No request holds a decoded footer while it waits, so their memory is bounded by the threads that run. */

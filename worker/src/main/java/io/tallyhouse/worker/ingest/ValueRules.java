@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.data.parquet.FileShape;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.worker.ingest.rows.MapKeys;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -38,8 +39,12 @@ record ValueRules(Schema schema) {
             case Types.ListType list ->
                 checkAll((Collection<?>) value, list.fields().getFirst());
             case Types.MapType map -> {
-                checkAll(((Map<?, ?>) value).keySet(), map.fields().getFirst());
-                checkAll(((Map<?, ?>) value).values(), map.fields().getLast());
+                Map<?, ?> entries = (Map<?, ?>) value;
+                checkAll(entries.keySet(), map.fields().getFirst());
+                checkAll(entries.values(), map.fields().getLast());
+                if (entries.size() > 1 && !entries.keySet().stream().allMatch(new MapKeys()::add)) {
+                    throw refusal(field, "has a key twice");
+                }
             }
             case Types.StringType _ -> {
                 if (!UnsafeByteOperations.unsafeWrap((ByteBuffer) value).isValidUtf8()) {

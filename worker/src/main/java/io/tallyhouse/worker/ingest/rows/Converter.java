@@ -1,7 +1,6 @@
 package io.tallyhouse.worker.ingest.rows;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.data.parquet.MapEntries;
@@ -104,18 +103,11 @@ record Converter(Scalars scalars, LongConsumer memory) {
 
     private Map<?, ?> map(Value object, NestedField eachKey, NestedField eachValue) {
         MapEntries entries = new MapEntries();
-        Set<@Nullable Object> keys = new HashSet<>();
+        MapKeys keys = new MapKeys();
         JsonSyntax.forEachMember(object, member -> {
             memory.accept(2 * OBJECT_BYTES);
             Object key = read(new Value(Kind.CELL, member.name()), eachKey);
-            // Buffers whose hashes collide would be compared one by one, and strings are kept in order.
-            checkArgument(
-                    keys.add(
-                            key instanceof ByteBuffer bytes
-                                    ? ISO_8859_1.decode(bytes.duplicate()).toString()
-                                    : key),
-                    "'%s' is there twice",
-                    member.name());
+            checkArgument(keys.add(key), "'%s' is there twice", member.name());
             entries.add(key, member(member, eachValue));
         });
         return entries;
