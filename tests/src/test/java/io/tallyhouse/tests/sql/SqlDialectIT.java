@@ -140,6 +140,26 @@ class SqlDialectIT extends SqlTest {
     }
 
     @Test
+    void aColumnIsNotChangedToATypeThatIsStoredAsAWiderOne() {
+        run("CREATE TABLE t (i INTEGER, words VARCHAR, d DECIMAL(9, 0))");
+
+        for (String change : List.of(
+                "i TYPE TINYINT",
+                "i TYPE INT2",
+                "i TYPE UTINYINT",
+                "i TYPE USMALLINT",
+                "i TYPE UINTEGER",
+                "d TYPE UBIGINT",
+                "d TYPE UHUGEINT",
+                "words TYPE ENUM('a', 'b')")) {
+            assertRefused(INVALID, "old values", "ALTER TABLE t ALTER " + change);
+        }
+
+        List.of("i TYPE INT4", "i TYPE BIGINT", "words TYPE TEXT", "d TYPE HUGEINT")
+                .forEach(change -> run("ALTER TABLE t ALTER " + change));
+    }
+
+    @Test
     void aTableThatNeverHadARowIsReplacedAsAnyOther() {
         run("CREATE TABLE t (id INTEGER)");
         run("CREATE OR REPLACE TABLE t (id VARCHAR, n INTEGER NOT NULL)");

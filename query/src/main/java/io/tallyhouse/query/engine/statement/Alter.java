@@ -5,6 +5,7 @@ import io.tallyhouse.client.http.Route;
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.Tokens;
 import io.tallyhouse.query.engine.write.Changes;
 import io.tallyhouse.query.engine.write.Draft;
@@ -125,8 +126,10 @@ final class Alter {
         } else if (tokens.accept("DROP NOT NULL")) {
             change = (update, schema) -> update.makeColumnOptional(column.pathIn(schema));
         } else if (tokens.accept("SET DATA TYPE") || tokens.accept("TYPE")) {
-            Types.NestedField wider = session.field(column.last(), tokens.until());
-            change = (update, schema) -> retype(column, wider, update, schema);
+            Tokens type = tokens.until();
+            Types.NestedField wider = session.field(column.last(), type);
+            String described = session.described(type);
+            change = (update, schema) -> retype(column, wider, described, update, schema);
         } else {
             throw tokens.unexpected("TYPE or DROP NOT NULL");
         }
@@ -149,7 +152,8 @@ final class Alter {
         update.deleteColumn(path);
     }
 
-    private static void retype(Name column, Types.NestedField wider, UpdateSchema update, Schema schema) {
+    private static void retype(
+            Name column, Types.NestedField wider, String described, UpdateSchema update, Schema schema) {
         String path = column.pathIn(schema);
         update.updateColumn(path, wider.type().asPrimitiveType());
         Optional<String> from = DeclaredTypes.of(schema.findField(path));
@@ -157,10 +161,10 @@ final class Alter {
         boolean keepsEveryValue = to.isEmpty()
                 || to.equals(from)
                 || (from.equals(Optional.of("TIMESTAMP_S")) && to.equals(Optional.of("TIMESTAMP_MS")));
-        if (!keepsEveryValue) {
+        if (!keepsEveryValue || SqlTypes.isStoredWider(described)) {
             throw Failure.INVALID.because(
                     "the old values of %s may not fit %s; cast them with CREATE OR REPLACE TABLE ... AS SELECT"
-                            .formatted(column, to.orElseThrow()));
+                            .formatted(column, described));
         }
         if (from.isPresent()) {
             update.updateColumnDoc(path, wider.doc());

@@ -110,12 +110,16 @@ public final class Session {
     }
 
     Types.NestedField field(String name, Tokens type) {
-        String described = describedTypes.computeIfAbsent(
+        return types.field(name, described(type));
+    }
+
+    /** A type as DuckDB's DESCRIBE spells it. */
+    String described(Tokens type) {
+        return describedTypes.computeIfAbsent(
                 type.text(),
                 text -> columns(bind("SELECT CAST(NULL AS %s) AS c".formatted(text)))
                         .getFirst()
                         .type());
-        return types.field(name, described);
     }
 
     /**

@@ -5,6 +5,7 @@ import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -14,6 +15,9 @@ public final class SqlTypes {
     /** @param declared without the fields of structs, which have comments of their own */
     private record Spelled(Type stored, String declared, boolean isCastOtherwise) {}
 
+    private static final Set<String> STORED_WIDER =
+            Set.of("TINYINT", "SMALLINT", "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT", "UHUGEINT", "ENUM");
+
     private int lastId;
 
     /** One instance gives every field that it reads an id of its own. */
@@ -21,6 +25,11 @@ public final class SqlTypes {
 
     public static String name(Type type) {
         return name(type, field -> name(field.type()));
+    }
+
+    /** Whether a type, as DESCRIBE spells it, is stored as one with more values, and no comment keeps them out. */
+    public static boolean isStoredWider(String described) {
+        return STORED_WIDER.contains(Tokens.of(described).until("(").text());
     }
 
     /** Casts a value to the type that its column was declared with. */
