@@ -10,9 +10,10 @@ import pyarrow as pa
 import pytest
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, NamespaceNotEmptyError
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import LongType
 
 from pyiceberg_child import CHECKS
-from tenants import NAMESPACE, NativeTable, Tenant, ids_in, rows
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows
 
 MOMENT = datetime.datetime(2027, 1, 5, 12, 30, 1, 5)
 PARTITION_VALUES = {
@@ -168,6 +169,26 @@ def test_a_planned_scan_takes_a_datetime_for_the_instant_that_it_names(tenant: T
             scan = {"row_filter": CHECKS[check](name, argument), "case_sensitive": name == "at"}
             assert ids_in(planned, **scan) == ids
             assert len(list(planned.scan(**scan).plan_files())) == len(ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request for a plan names neither table nor schema")
+@pytest.mark.parametrize("change", ["other columns", "another table"])
+def test_a_planned_scan_of_an_earlier_load_gives_that_loads_rows(table: NativeTable, change: str) -> None:
+    table.append(1)
+    planned = table.tenant.pyiceberg(**{"rest-scan-planning-enabled": "true"}).load_table(table.identifier)
+    catalog = table.tenant.pyiceberg()
+
+    if change == "other columns":
+        with table.load().transaction() as replacing:
+            replacing.delete("true")
+            replacing.update_schema().delete_column("id").add_column("other", LongType()).commit()
+        table.load().append(pa.table({"other": [7]}))
+        assert planned.scan().to_arrow()["id"].to_pylist() == [1]
+    else:
+        catalog.rename_table(table.identifier, f"{NAMESPACE}.former")
+        catalog.create_table(table.identifier, planned.schema())
+        table.call("POST", "files", data=parquet(rows(7, 8, 9)))
+        assert planned.scan(snapshot_id=1).count() == 1
 
 
 def test_racing_writers_land_each_row_once(table: NativeTable) -> None:

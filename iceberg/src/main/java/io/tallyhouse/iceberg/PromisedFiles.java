@@ -84,15 +84,7 @@ final class PromisedFiles implements RenderedObjects {
         return holds.of(table)
                 .filter(held -> held.getHead().getSnapshotId() == name.snapshotId()
                         && Definitions.edition(held.getDefinition()) == name.edition())
-                .orElseGet(() -> hold(table, name.snapshotId()));
-    }
-
-    /** A snapshot that can get no new hold is still served while an earlier one lasts. */
-    private TableDescription hold(TableId table, long snapshotId) {
-        return lists.tryHold(table, snapshotId).orElseGet(() -> {
-            catalog.tables().snapshot(TableRef.byId(table), snapshotId);
-            return catalog.tables().describe(TableRef.byId(table));
-        });
+                .orElseGet(() -> new SnapshotHolds(catalog).holdIfListed(table, name.snapshotId()));
     }
 
     private StoredObject metadataFile(TableId table, TableVersion version) {

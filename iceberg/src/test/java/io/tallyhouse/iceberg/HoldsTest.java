@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.plan.PlanPage;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -17,6 +18,8 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.rest.requests.PlanTableScanRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +64,43 @@ class HoldsTest {
 
         assertThat(engine.io().newInputFile(first.location()).exists()).isTrue();
         assertThatThrownBy(() -> Lake.paths(engine.newScan().useSnapshot(2))).isInstanceOf(NotFoundException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExpiredSnapshotIsPlannedForAsLongAsALoadHoldsIt(boolean isAnEngines) {
+        DataFile first = lake.dataFile(table, 1);
+        if (isAnEngines) {
+            lake.engine(table).newAppend().appendFile(first).commit();
+        } else {
+            lake.commit(table, Operation.APPEND, List.of(first), List.of());
+        }
+        long loaded = lake.engine(table).currentSnapshot().snapshotId();
+        IntStream.range(0, 6).forEach(id -> lake.append(table, id));
+        lake.engine(table).updateSchema().renameColumn("id", "key").commit();
+        IntStream.range(0, 6).forEach(id -> lake.append(table, id));
+
+        lake.collectAfter(Duration.ofHours(24), table);
+        assertThat(lake.engine(table).snapshot(loaded)).isNull();
+        assertThat(plan(loaded, 1).tasks()).hasSize(1);
+        assertThat(plan(loaded, 2).tasks()).isEmpty();
+        for (long notHeld : List.of(-1L, 0L, 2L, 99L, isAnEngines ? 1 : Long.MAX_VALUE)) {
+            assertThatThrownBy(() -> plan(notHeld, 1)).hasMessageContaining("Cannot find snapshot");
+        }
+
+        lake.collectAfter(Duration.ofHours(4), table);
+        assertThatThrownBy(() -> plan(loaded, 1)).hasMessageContaining("Cannot find snapshot");
+    }
+
+    private PlanPage plan(long snapshotId, long id) {
+        return lake.node
+                .planner()
+                .plan(
+                        table,
+                        PlanTableScanRequest.builder()
+                                .withSnapshotId(snapshotId)
+                                .withFilter(Expressions.equal("id", id))
+                                .build());
     }
 
     @Test

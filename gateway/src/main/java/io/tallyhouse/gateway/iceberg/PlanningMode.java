@@ -4,7 +4,10 @@ import io.tallyhouse.catalog.home.Client;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.TableLayout;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.iceberg.types.Types;
 
 /**
  * Keeps writers that use Iceberg's Java library from planning on the server. A job that replaces files must read them whole,
@@ -15,8 +18,19 @@ final class PlanningMode {
     private PlanningMode() {}
 
     /** For a table's {@code config}, which overrides the client's own setting. */
-    static Map<String, String> configFor(Client client) {
-        return mayWrite(client) ? Map.of("scan-planning-mode", "client") : Map.of();
+    static Map<String, String> configFor(Client client, Supplier<TableLayout> layout) {
+        return mayWrite(client) || hasFloatingPartitions(layout.get())
+                ? Map.of("scan-planning-mode", "client")
+                : Map.of();
+    }
+
+    /** JSON has no number for a NaN or an infinity, and the library takes nothing else for such a partition's value. */
+    private static boolean hasFloatingPartitions(TableLayout layout) {
+        return layout.specs().values().stream()
+                .flatMap(spec -> spec.fields().stream())
+                .filter(field -> field.transform().isIdentity())
+                .map(field -> layout.schema().findType(field.sourceId()))
+                .anyMatch(type -> type instanceof Types.FloatType || type instanceof Types.DoubleType);
     }
 
     /** A table that was loaded from an earlier release still asks for plans. */

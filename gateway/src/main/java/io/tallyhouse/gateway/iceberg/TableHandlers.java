@@ -176,7 +176,11 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private ObjectNode access(Client client, Listing listing, boolean named, Instant heldAfter) {
         StorageAccess.Grant grant = backend.storage().forRole(client, listing.table(), heldAfter.plus(holdDuration()));
         Map<String, String> config = new LinkedHashMap<>(grant.config());
-        config.putAll(PlanningMode.configFor(client));
+        config.putAll(PlanningMode.configFor(
+                client,
+                () -> backend.catalog()
+                        .tables()
+                        .layout(listing.table(), listing.definition().getVersion())));
         ObjectNode fields = Json.object().putPOJO("config", config);
         fields.set("storage-credentials", grant.storageCredentials());
         return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
 import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.SnapshotHolds;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Listing;
 import io.tallyhouse.iceberg.metadata.Listings;
@@ -141,7 +142,7 @@ public final class TableCommitter {
     private void holdForCleanUp(TableId table, List<Long> expired) {
         expired.stream()
                 .limit(MAX_EXPIRY_HOLDS)
-                .gather(Gatherers.mapConcurrent(HOLDS_AT_ONCE, id -> lists.tryHold(table, id)))
+                .gather(Gatherers.mapConcurrent(HOLDS_AT_ONCE, id -> new SnapshotHolds(catalog).tryHold(table, id)))
                 .forEach(_ -> {});
     }
 }

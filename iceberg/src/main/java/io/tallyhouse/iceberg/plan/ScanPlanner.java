@@ -9,6 +9,7 @@ import io.tallyhouse.data.deletes.DeleteIndex;
 import io.tallyhouse.data.deletes.KeyBounds;
 import io.tallyhouse.data.pruning.TrustedMetrics;
 import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.SnapshotHolds;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.Listing;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.LargeWork;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -42,7 +44,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
@@ -82,6 +83,7 @@ public final class ScanPlanner {
     }
 
     private final Catalog catalog;
+    private final SnapshotHolds holds;
     private final Listings listings;
     private final Layouts layouts;
     private final long maxDeleteBytes;
@@ -90,6 +92,7 @@ public final class ScanPlanner {
 
     public ScanPlanner(Catalog catalog, Listings listings, Layouts layouts, long cacheBytes) {
         this.catalog = catalog;
+        this.holds = new SnapshotHolds(catalog);
         this.listings = listings;
         this.layouts = layouts;
         this.maxDeleteBytes = cacheBytes;
@@ -115,18 +118,15 @@ public final class ScanPlanner {
                 ? catalog.pins().hold(table, OptionalLong.empty())
                 : catalog.tables().describe(table);
         Listing listing = listings.of(table.id(), described);
-        Optional<ListedSnapshot> snapshot = atHead
-                ? listing.ref(SnapshotRef.MAIN_BRANCH)
-                : Optional.of(listing.snapshotShownAs(request.snapshotId())
-                        .orElseThrow(
-                                () -> Failure.INVALID.because("Cannot find snapshot with ID " + request.snapshotId())));
+        Optional<ListedSnapshot> snapshot =
+                atHead ? listing.ref(SnapshotRef.MAIN_BRANCH) : Optional.of(chosen(listing, request.snapshotId()));
         if (snapshot.isEmpty()) {
             return new PlanPage(List.of(), Map.of(), "true", Optional.empty());
         }
-        TableDescription held = atHead
-                        && snapshot.get().id() == described.getHead().getSnapshotId()
-                ? described
-                : catalog.pins().hold(table, OptionalLong.of(snapshot.get().id()));
+        TableDescription held =
+                atHead && snapshot.get().id() == described.getHead().getSnapshotId()
+                        ? described
+                        : holds.holdIfListed(table.id(), snapshot.get().id());
         TableLayout layout = layouts.of(table.id(), held.getDefinition());
         List<Schema> schemas = schemasSince(snapshot.get(), listing, layout);
         DroppedPartitionColumns.refuseIfSelected(request, schemas, layout);
@@ -159,14 +159,23 @@ public final class ScanPlanner {
                 task);
     }
 
+    /** A client may have it from an earlier load, which holds it beyond its expiry. */
+    private ListedSnapshot chosen(Listing listing, long shownId) {
+        return listing.snapshotShownAs(shownId)
+                .or(() -> holds.shownAs(listing.table(), shownId)
+                        .map(held ->
+                                ListedSnapshot.of(listing.table(), held, Definitions.edition(listing.definition()))))
+                .orElseThrow(() -> Failure.INVALID.because("Cannot find snapshot with ID " + shownId));
+    }
+
     /** Those that a client may have had when it chose the snapshot, the present one first. */
-    private static List<Schema> schemasSince(ListedSnapshot snapshot, Listing listing, TableLayout layout) {
+    private List<Schema> schemasSince(ListedSnapshot snapshot, Listing listing, TableLayout layout) {
         Stream<Schema> earlier = Stream.concat(
                         Stream.of(snapshot.schemaId()), listing.definition().getSchemaIdsList().stream())
                 .filter(id ->
                         id >= snapshot.schemaId() && id != layout.definition().getCurrentSchemaId())
                 .distinct()
-                .map(id -> SchemaParser.fromJson(listing.schemas().get(id)));
+                .map(id -> layouts.schema(listing.table(), layout, id));
         return Stream.concat(Stream.of(layout.schema()), earlier).toList();
     }
 

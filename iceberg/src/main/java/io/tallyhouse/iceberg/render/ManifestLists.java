@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.render;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.Refusals;
+import io.tallyhouse.iceberg.SnapshotHolds;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
@@ -29,7 +30,6 @@ import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.StoredObject;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -142,24 +142,13 @@ public final class ManifestLists {
         return result;
     }
 
-    /** Empty if the snapshot can get no new hold. */
-    public Optional<TableDescription> tryHold(TableId table, long snapshotId) {
-        try {
-            return Optional.of(catalog.pins().hold(TableRef.byId(table), OptionalLong.of(snapshotId)));
-        } catch (RequestException failure) {
-            if (Refusals.isGone(failure)) {
-                return Optional.empty();
-            }
-            throw failure;
-        }
-    }
-
     private ManifestList of(Series series, long snapshotId) {
         return cached(series, snapshotId).orElseGet(() -> find(series, snapshotId));
     }
 
     private void anchor(Series series, long snapshotId) {
-        tryHold(series.table(), snapshotId)
+        new SnapshotHolds(catalog)
+                .tryHold(series.table(), snapshotId)
                 .ifPresent(now -> of(new Series(series.table(), now.getDefinition(), series.edition()), snapshotId));
     }
 
