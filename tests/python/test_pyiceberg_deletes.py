@@ -1,13 +1,14 @@
-"""PyIceberg applies no equality delete. It may fail on a table that has some, but must never bring their rows back."""
+"""PyIceberg's deletes must keep the other rows, and never bring back those of an equality delete, which it ignores."""
 
 import uuid
 from typing import Any
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.exceptions import BadRequestError
 
-from tenants import NativeTable, ids_in, rows
+from tenants import ARROW_SCHEMA, NativeTable, ids_in, rows
 
 PLANNING = pytest.mark.parametrize("planned", ["false", "true"])
 
@@ -62,6 +63,19 @@ def test_nor_does_an_overwrite_or_an_upsert(table: NativeTable, planned: str) ->
     assert table.file_paths() == before
 
 
+def test_nor_does_a_release_that_names_itself_only_as_the_user_agent(table: NativeTable) -> None:
+    table.load().append(rows(1, 2, 3))
+    delete_by_id(table, 1)
+    before = table.file_paths()
+    older = load(table, "false")
+    older.catalog._session.headers.update({"X-Client-Version": "0.14.1", "User-Agent": "PyIceberg/0.9.1"})
+
+    with pytest.raises(BadRequestError, match="equality delete"):
+        older.delete("id = 3")
+
+    assert table.file_paths() == before
+
+
 def test_files_that_no_equality_delete_can_match_are_rewritten(table: NativeTable) -> None:
     table.load().append(rows(1, 2))
     table.load().append(rows(11, 12))
@@ -80,3 +94,23 @@ def test_a_whole_file_goes_whatever_was_deleted_from_it(table: NativeTable) -> N
     table.load().overwrite(rows(7))
 
     assert table.ids() == [7]
+
+
+def delete_beside_a_null(table: NativeTable, condition: str) -> None:
+    table.load().append(pa.table({"id": [1, 2, 3], "kind": ["keep", "drop", None]}, schema=ARROW_SCHEMA))
+    table.load().delete(condition)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyIceberg drops a whole file for the sake of one null")
+@pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')"])
+def test_a_delete_by_inequality_keeps_the_equal_rows(table: NativeTable, condition: str) -> None:
+    delete_beside_a_null(table, condition)
+
+    assert 1 in table.ids()
+
+
+@pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')"])
+def test_it_keeps_them_if_it_also_tests_for_null(table: NativeTable, condition: str) -> None:
+    delete_beside_a_null(table, f"{condition} and kind is not null")
+
+    assert table.ids() == [1, 3]

@@ -163,6 +163,22 @@ def test_a_null_may_satisfy_a_negated_check(table_of: MakeTable) -> None:
     assert found(table, check("not-in", [1, 2])) == [None]
 
 
+def test_drops_a_file_with_a_null_for_an_inequality_by_the_same_commit_as_for_every_row(table_of: MakeTable) -> None:
+    """The commit is all that a catalog sees."""
+
+    def delete(condition: str) -> Any:
+        table = table_of(INT)
+        append(table, [{"c": 1}, {"c": 2}, {"c": None}])
+        table.delete(condition)
+        assert found(table) == []
+        snapshot = table.snapshots()[-1]
+        manifests = snapshot.manifests(table.io)
+        entries = [entry for one in manifests for entry in one.fetch_manifest_entry(table.io, discard_deleted=False)]
+        return snapshot.model_dump()["summary"], [(entry.status, entry.data_file.record_count) for entry in entries]
+
+    assert delete("c != 1") == delete("c not in (1, 7)") == delete("true")
+
+
 def test_tells_the_zeros_apart_in_a_set(table_of: MakeTable) -> None:
     table = table_of(types.DoubleType(), -0.0)
     assert found(table, check("eq", 0.0)) == ["-0.0"]

@@ -88,7 +88,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         ReplacementCookie cookie = new ReplacementCookie(request);
         CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
                 .afterLoading(cookie.loadedSnapshotId())
-                .sentBy(request.header("X-Client-Version").orElse(""));
+                .sentBy(
+                        request.header("X-Client-Version").orElse(""),
+                        request.header("User-Agent").orElse(""));
         if (!commit.replacesAnyHead() && !commit.createsTable()) {
             return apply(request, commit);
         }

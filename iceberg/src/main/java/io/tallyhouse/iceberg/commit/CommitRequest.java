@@ -69,9 +69,10 @@ public record CommitRequest(
         return new CommitRequest(requirements, updates, keys, snapshotId, appliesEqualityDeletes);
     }
 
-    /** @param clientVersion the name and version of the sender's library */
-    public CommitRequest sentBy(String clientVersion) {
-        return new CommitRequest(requirements, updates, keys, loadedId, !clientVersion.startsWith("PyIceberg"));
+    /** Before 0.11, PyIceberg names itself only as the user agent, which a proxy may replace. */
+    public CommitRequest sentBy(String clientVersion, String userAgent) {
+        boolean isPyIceberg = clientVersion.startsWith("PyIceberg") || userAgent.startsWith("PyIceberg");
+        return new CommitRequest(requirements, updates, keys, loadedId, !isPyIceberg);
     }
 
     public boolean createsTable() {
