@@ -275,6 +275,23 @@ class SparkIT extends BatchEngineContract<Spark> {
                         .contains("1"));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "null_partition, a <> 7 OR b = 1, (a <> 7 AND a IS NOT NULL) OR b = 1",
+        "zero_partition, p = 0, p + 0 = 0"
+    })
+    void aSelectJudgesAPartitionAsItWouldItsRows(String name, String condition, String workaround) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, b INT, p DOUBLE) PARTITIONED BY (a, b, p)", name);
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 1, double('-0.0')), (2, NULL, 2, 5)", name);
+
+        assertThat(engine.sql("SELECT id FROM %s WHERE %s", name, workaround)).containsExactly("1");
+        KnownBug.stillFails(
+                "the matching rows",
+                () -> assertThat(engine.sql("SELECT id FROM %s WHERE %s", name, condition))
+                        .as("the matching rows")
+                        .containsExactly("1"));
+    }
+
     @Test
     void aScanFinishesAfterItsSnapshotIsCompactedAndExpiredAndItsTableDropped() {
         // Set at creation, because changing a property loads the table, and that would take a hold of its own.
