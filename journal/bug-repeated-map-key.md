@@ -26,3 +26,6 @@ A file that is not decoded is not checked: one that a writer commits itself, or 
 **Cost.** A set of keys for each decoded map of two entries or more. Not measured.
 
 **Test.** `test_files.py#test_a_map_whose_key_repeats_is_refused` failed in all eight cases before the fix.
+
+An independent tester (a model), on that fix, then posted the keys `0.0` and `-0.0`. They passed, since their texts differ, and SQL gave the first value for both.
+`MapKeys` now takes the zeros for one key, as SQL does. `test_files.py#test_both_zeros_are_one_key` failed before that.

@@ -198,6 +198,15 @@ def test_a_map_whose_key_repeats_is_refused(tenant: Tenant, kind: Any, key: Any,
     assert post(tenant, parquet(pa.table([[[(key, 1)], [(key, 1), (other, 2)]]], schema)))["rows"] == 2
 
 
+@pytest.mark.parametrize("kind", [pa.float32(), pa.float64()], ids=str)
+def test_both_zeros_are_one_key(tenant: Tenant, kind: Any) -> None:
+    schema = pa.schema([("c", pa.map_(kind, pa.int64()))])
+    tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", schema)
+
+    with pytest.raises(AssertionError, match=r"400.*has a key twice"):
+        post(tenant, parquet(pa.table([[[(0.0, 1), (-0.0, 2)]]], schema)))
+
+
 def test_nanoseconds_are_refused_rather_than_rounded(tenant: Tenant, wide: Table) -> None:
     with pytest.raises(AssertionError, match=r"400.*write timestamps in microseconds"):
         post(tenant, parquet(pa.table({"id": [1], "at": pa.array([1], pa.timestamp("ns", "UTC"))})))

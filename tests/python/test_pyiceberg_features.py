@@ -8,6 +8,7 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
+from pydantic import ValidationError
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, NamespaceNotEmptyError
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import LongType
@@ -189,6 +190,17 @@ def test_a_planned_scan_of_an_earlier_load_gives_that_loads_rows(table: NativeTa
         catalog.create_table(table.identifier, planned.schema())
         table.call("POST", "files", data=parquet(rows(7, 8, 9)))
         assert planned.scan(snapshot_id=1).count() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=ValidationError, reason="PyIceberg's model of a plan takes no null partition")
+def test_a_planned_scan_reads_a_null_partition(tenant: Tenant) -> None:
+    schema = pa.schema([("id", pa.int64()), ("p", pa.int64())])
+    created = tenant.pyiceberg().create_table(f"{NAMESPACE}.parted", schema)
+    created.update_spec().add_field("p", IdentityTransform()).commit()
+    created.append(pa.table([[1, 2], [7, None]], schema))
+    assert ids_in(created) == [1, 2]
+
+    assert ids_in(tenant.pyiceberg(**{"rest-scan-planning-enabled": "true"}).load_table(created.name())) == [1, 2]
 
 
 def test_racing_writers_land_each_row_once(table: NativeTable) -> None:

@@ -26,6 +26,9 @@ public final class MapKeys {
     private static String text(@Nullable Object value) {
         return switch (value) {
             case null -> "";
+            // Adding zero turns -0.0 into 0.0, which SQL takes for the same key.
+            case Double number -> "=" + (number + 0.0);
+            case Float number -> "=" + (number + 0.0f);
             case ByteBuffer bytes -> "=" + ISO_8859_1.decode(bytes.duplicate());
             case StructLike struct ->
                 joined(IntStream.range(0, struct.size()).mapToObj(at -> text(struct.get(at, Object.class))));
