@@ -41,6 +41,7 @@ class SparkIT extends BatchEngineContract<Spark> {
                           prefix_listing => true)
                         """, table))
                 .filteredOn(path -> path.endsWith(".parquet"))
+                .doesNotContainAnyElementsOf(lake.table(table).files().paths())
                 .hasSize(2);
     }
 
