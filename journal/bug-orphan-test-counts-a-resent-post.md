@@ -12,4 +12,4 @@ The first two of the three names were dated 481 ms apart. The cluster's disks we
 **Cost.** None.
 
 **In the same run,** both tests of Spark's row changes beside a native writer timed out. Spark's log shows why: each attempt to commit took two seconds or more on the starved machine,
-and lost to the writer's commit every half second. That is how Iceberg's optimistic commits behave, and those tests are unchanged.
+and lost to the writer's commit every half second. That is how Iceberg's optimistic commits behave, and those tests are unchanged. Trino's form of that test timed out too; I did not read its log.

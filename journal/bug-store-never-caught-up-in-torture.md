@@ -23,3 +23,5 @@ So does a reboot before the pact is settled if the third node is silent, and not
 
 Nine minutes of `torture --seed 107 --faults empty_disk_beside_laggard,power_off_all --with revocation`, at a load near 100, then struck ten faults and kept every promise.
 That run was light, with 2,022 commits, and was not tried without the fix. The whole hour had not been repeated when this was written.
+
+The same hour of torture, with this fix, recovered from every fault and had no breach on credentials. It found [one other bug](bug-post-fails-in-a-stopping-node.md).

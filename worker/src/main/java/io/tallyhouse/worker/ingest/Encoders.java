@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -168,6 +169,8 @@ final class Encoders implements AutoCloseable {
         allowance.heldSinceNanos = clock.read();
         try {
             return Futures.await(CompletableFuture.supplyAsync(() -> task.apply(allowance), threads));
+        } catch (RejectedExecutionException stopped) {
+            throw Failure.UNAVAILABLE.because("this node is stopping", stopped);
         } finally {
             allowance.places.giveBack(allowance.tenant);
         }

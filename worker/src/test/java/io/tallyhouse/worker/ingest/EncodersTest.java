@@ -1,10 +1,13 @@
 package io.tallyhouse.worker.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Places;
+import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +47,17 @@ class EncodersTest {
                     .isEqualTo(IntStream.range(0, 32).boxed().toList());
             assertThat(storing).hasValue(32);
         }
+    }
+
+    @Test
+    void aTaskThatComesAfterTheStopIsToldToTryAgain() {
+        Encoders encoders = new Encoders(1);
+        encoders.close();
+
+        assertThatThrownBy(() -> encoders.run(1, _ -> 7))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
     }
 
     @Test
