@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.child.LostCause;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.statement.Binding;
@@ -39,6 +40,7 @@ final class Execution {
     private final Attempt attempt;
     private final Binding target;
     private Checkpoint saved;
+    private boolean isCauseLost;
 
     /** Why the last change that was sent is certainly not applied, if it is not. */
     private @Nullable RequestException conflict;
@@ -56,7 +58,7 @@ final class Execution {
         for (int round = 1; ; round++) {
             conflict = null;
             try {
-                return sandboxes.apply(this::round);
+                return roundOrItsCause(sandboxes);
             } catch (RequestException failure) {
                 if (!failure.equals(conflict)
                         || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
@@ -71,6 +73,18 @@ final class Execution {
         }
     }
 
+    /** The failure has ended DuckDB's transaction, so the search for a lost cause takes a round of its own. */
+    private Outcome roundOrItsCause(Function<Work, Outcome> sandboxes) {
+        try {
+            return sandboxes.apply(this::round);
+        } catch (RequestException failure) {
+            if (!isCauseLost) {
+                throw failure;
+            }
+            return sandboxes.apply(this::round);
+        }
+    }
+
     private Outcome round(Sandbox sandbox, Scans scans) {
         if (saved.hasChange()) {
             return count(send(saved.getChange()), sandbox, scans);
@@ -80,8 +94,7 @@ final class Execution {
             Session session = new Session(statement, tenant, sandbox, scans, sources, target);
             return switch (Changes.checked(() -> Statements.plan(session))) {
                 case Plan.Query query ->
-                    new Outcome(
-                            true, sandbox.export(query.sql(), attempt.results()), scans.filesRead(), scans.bytesRead());
+                    new Outcome(true, answer(query, sandbox), scans.filesRead(), scans.bytesRead());
                 case Plan.Write _ when statement.describeOnly() -> new Outcome(false, 0, 0, 0);
                 case Plan.Write write -> count(land(write), sandbox, scans);
             };
@@ -90,6 +103,19 @@ final class Execution {
             throw message.equals(failure.getMessage())
                     ? failure
                     : failure.failure().because(message, failure);
+        }
+    }
+
+    private long answer(Plan.Query query, Sandbox sandbox) {
+        if (isCauseLost) {
+            sandbox.run(LostCause.rehearsalOf(query.sql()));
+            throw Failure.INVALID.because(LostCause.NOT_REPEATED);
+        }
+        try {
+            return sandbox.export(query.sql(), attempt.results());
+        } catch (RequestException failure) {
+            isCauseLost = LostCause.isBehind(failure.getMessage());
+            throw failure;
         }
     }
 

@@ -6,6 +6,7 @@ import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** Reading what other writers leave: deletes, old schemas, foreign files, and history. */
 class SqlReadsIT extends SqlTest {
     private static final String UNCOMPACTED = " WITH ('compaction.enabled' = 'false')";
+    private static final int ASKINGS = 50;
 
     @Test
     void appliesRandomPositionAndEqualityDeletesAsIcebergsOwnReaderDoes() throws IOException {
@@ -140,6 +142,47 @@ class SqlReadsIT extends SqlTest {
                 Commit.overwrite(List.of(zeros), List.of(rounded.location())).onBase(2));
         assertRefused(INVALID, damaged, "FROM t");
         assertFails(INVALID, damaged, () -> streaming.run(tenant, "FROM t"));
+    }
+
+    /** Which of DuckDB's threads meets the error is a matter of chance, so each of these tests asks many times. */
+    @Test
+    void aQueryThatFailsAfterItsFirstRowsNamesItsCause() {
+        run("CREATE TABLE t AS FROM range(300000) AS r(n)");
+        String failsLate = "SELECT n, CASE WHEN n = 290000 THEN error('late') END FROM ";
+
+        for (int asking = 0; asking < ASKINGS; asking++) {
+            assertThatThrownBy(() -> run(failsLate + "(SELECT DISTINCT n FROM t)"))
+                    .hasMessage("Invalid Input Error: late");
+        }
+    }
+
+    @Test
+    void andNothingElseIfRowsWereWaitingBehindTheError() {
+        run("CREATE TABLE t AS FROM range(500000) AS r(n)");
+
+        assertThatThrownBy(() -> run("SELECT CASE WHEN n = 490000 THEN error('late') ELSE n END FROM t"))
+                .hasMessage("Invalid Input Error: late");
+    }
+
+    @Test
+    void soDoesOneThatStreamsPastDeletesIntoADamagedValue() throws IOException {
+        run("CREATE TABLE t (id BIGINT, word VARCHAR)" + UNCOMPACTED);
+        Table table = table("t");
+        Path local = write(
+                "SELECT n AS id, if(n = 290000, '\\xFF'::BLOB, 'a'::BLOB) AS word FROM range(300000) AS r(n)",
+                "id: 1, word: 2");
+        table.commit(Commit.append(List.of(DataFiles.builder(table.spec())
+                .withPath(upload(table, local))
+                .withFileSizeInBytes(Files.size(local))
+                .withRecordCount(300_000)
+                .build())));
+        DeleteFile first = deleteFile(
+                table, FileMetadata.deleteFileBuilder(table.spec()).ofEqualityDeletes(1), "SELECT 0 AS id", "id: 1");
+        table.commit(Commit.delete(List.of(first), List.of()).onBase(1));
+
+        for (int asking = 0; asking < ASKINGS; asking++) {
+            assertFails(INVALID, "UTF8", () -> streaming.run(tenant, "SELECT max(md5(word || id)) FROM t"));
+        }
     }
 
     @Test

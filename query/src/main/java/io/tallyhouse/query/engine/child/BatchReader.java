@@ -23,6 +23,7 @@ final class BatchReader implements AutoCloseable {
     private final Worker worker;
     private final Connection connection;
     private long batchId;
+    private String batchSql = "";
     private @Nullable Result batch;
 
     BatchReader(Worker worker, Connection connection) {
@@ -32,14 +33,15 @@ final class BatchReader implements AutoCloseable {
 
     /** Leaves the output empty only at the end of the stream. */
     void fill(MemorySegment output, Projection projection) {
-        while (batch == null || !batch.nextChunk(chunk -> copy(chunk, output, projection.columns()))) {
+        while (batch == null || !copyNext(batch, output, projection)) {
             finishBatch();
             Worker.Lent next = worker.nextBatch(projection.pass());
             if (next.sql().isEmpty()) {
                 return;
             }
             batchId = next.id();
-            batch = connection.stream("SELECT %s FROM (%s)".formatted(projection.selectList(), next.sql()));
+            batchSql = "SELECT %s FROM (%s)".formatted(projection.selectList(), next.sql());
+            batch = connection.stream(batchSql);
         }
     }
 
@@ -47,6 +49,18 @@ final class BatchReader implements AutoCloseable {
     public void close() {
         finishBatch();
         connection.close();
+    }
+
+    private boolean copyNext(Result rows, MemorySegment output, Projection projection) {
+        try {
+            return rows.nextChunk(chunk -> copy(chunk, output, projection.columns()));
+        } catch (DuckException failed) {
+            if (!LostCause.isBehind(DuckException.describe(failed))) {
+                throw failed;
+            }
+            connection.run(List.of(LostCause.rehearsalOf(batchSql)));
+            throw new DuckException(LostCause.NOT_REPEATED);
+        }
     }
 
     private void finishBatch() {

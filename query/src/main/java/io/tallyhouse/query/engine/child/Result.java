@@ -48,12 +48,12 @@ final class Result implements AutoCloseable {
     /** Lends the next chunk, or returns false at the end. */
     boolean nextChunk(Consumer<MemorySegment> reader) {
         MemorySegment chunk = CApi.FETCH_CHUNK.pointer(struct);
-        if (CApi.isNull(chunk)) {
-            // A failure midway looks like the end.
-            check();
-            return false;
-        }
         try {
+            // A failure midway looks like the end, or comes with a chunk that was waiting.
+            check();
+            if (CApi.isNull(chunk)) {
+                return false;
+            }
             reader.accept(chunk);
             return true;
         } finally {
