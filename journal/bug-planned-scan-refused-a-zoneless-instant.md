@@ -12,3 +12,5 @@ that count with no zone, whatever the column's type. Filters demanded a zone for
 demand a zone, since a person may mean another. The residual goes back as it came.
 
 **Test.** `test_pyiceberg_features.py#test_a_planned_scan_takes_a_datetime_for_the_instant_that_it_names`, which failed before. It uses an offset of five hours, and files that are a microsecond apart.
+
+**Since then.** PyIceberg [plans for itself](bug-planned-scan-of-an-earlier-load.md), so this fix and its test have been removed.

@@ -6,6 +6,6 @@
 
 **Cause.** The plan gives the partition as `[null]`, and PyIceberg's model of the reply does not take a null there.
 
-**State.** Open, and no fix was tried. Any other value there would be a false partition.
+**Fix.** Any other value there would be a false partition. PyIceberg now [plans for itself](bug-planned-scan-of-an-earlier-load.md), whatever its setting.
 
-**Test.** `test_pyiceberg_features.py#test_a_planned_scan_reads_a_null_partition` is an expected failure.
+**Test.** `test_pyiceberg_features.py#test_a_planned_scan_reads_a_null_partition`, which failed before.

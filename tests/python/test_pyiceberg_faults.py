@@ -69,6 +69,20 @@ def found(table: Table, given: Any = True) -> list[Any]:
     return [row["c"] for row in scan(table, given)]
 
 
+class KnownWrongAnswerError(Exception):
+    """Unlike a failed assertion, it stands for one fault alone."""
+
+
+def known_fault(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=KnownWrongAnswerError, reason=reason)
+
+
+def expect(answer: list[Any], right: list[Any], known_wrong: list[Any]) -> None:
+    if answer == known_wrong:
+        raise KnownWrongAnswerError(f"{answer} instead of {right}")
+    assert answer == right
+
+
 def test_cannot_test_a_list_for_null(table_of: MakeTable) -> None:
     with pytest.raises(ValueError, match="Cannot explicitly project List or Map"):
         found(table_of(types.ListType(2, INT), [1]), {"type": "not-null", "term": "c"})
@@ -185,17 +199,26 @@ def test_tells_the_zeros_apart_in_a_set(table_of: MakeTable) -> None:
     assert found(table, check("in", [0.0, 1.0])) == []
 
 
-def test_misses_a_nan_in_its_own_file_whose_other_values_are_equal(table_of: MakeTable) -> None:
-    """Arrow writes bounds that leave the NaN out, and then takes the column for a constant."""
+@pytest.mark.parametrize(
+    "others",
+    [
+        *(
+            pytest.param(equal, marks=known_fault("Arrow skips a row group whose bounds are equal"))
+            for equal in ([1.5], [1.5, 1.5], [0.0, -0.0])
+        ),
+        *([], [1.5, 2.5], [1.5, None]),
+    ],
+    ids=str,
+)
+def test_misses_a_nan_in_its_own_file_whose_other_values_are_equal(
+    table_of: MakeTable, others: list[float | None]
+) -> None:
+    """Arrow writes bounds that leave the NaN out, and takes the column for a constant if they are equal."""
     table = table_of(types.DoubleType())
-    for others in ([1.5], [1.5, 1.5], [0.0, -0.0]):
-        append(table, [{"c": value} for value in ["NaN", *others]])
+    append(table, [{"c": value} for value in ["NaN", *others]])
     is_nan = {"type": "is-nan", "term": "c"}
-    assert len(plan(table, is_nan)) == 3
-    assert found(table, is_nan) == []
-    for unlike in ([], [1.5, 2.5], [1.5, None]):
-        append(table, [{"c": value} for value in ["NaN", *unlike]])
-    assert found(table, is_nan) == ["NaN"] * 3
+    assert len(plan(table, is_nan)) == 1
+    expect(found(table, is_nan), ["NaN"], known_wrong=[])
 
 
 def test_hashes_a_byte_too_many_of_some_negative_decimals() -> None:
@@ -231,12 +254,13 @@ def test_reads_no_avro_schema_that_uses_a_type_twice() -> None:
         AvroSchemaConversion().avro_to_iceberg({"type": "record", "name": "partition", "fields": fields})
 
 
+@known_fault("PyIceberg narrows a constant to the type of an older file")
 def test_narrows_a_constant_to_the_type_of_an_older_file(table_of: MakeTable) -> None:
     table = table_of(INT)
     table.transaction().set_properties({"write.metadata.metrics.default": "none"}).commit_transaction()
     append(table, [{"c": 1}, {"c": None}])
     table.update_schema().update_column("c", types.LongType()).commit()
-    assert found(table, check("lt", 2**40)) == [1, None]
+    expect(found(table, check("lt", 2**40)), [1], known_wrong=[1, None])
 
 
 def test_rounds_a_constant_to_the_float_of_an_older_file(table_of: MakeTable) -> None:

@@ -4,16 +4,13 @@ import datetime
 import decimal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from typing import Any
 
 import pyarrow as pa
 import pytest
-from pydantic import ValidationError
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, NamespaceNotEmptyError
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import LongType
 
-from pyiceberg_child import CHECKS
 from tenants import NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows
 
 MOMENT = datetime.datetime(2027, 1, 5, 12, 30, 1, 5)
@@ -148,31 +145,6 @@ def test_works_with_its_other_modes(table: NativeTable, option: dict[str, str]) 
     assert ids_in(table.tenant.pyiceberg(**option).load_table(table.identifier), row_filter="id < 3") == [1, 2]
 
 
-@pytest.mark.parametrize("kind", ["timestamp", "timestamptz"])
-def test_a_planned_scan_takes_a_datetime_for_the_instant_that_it_names(tenant: Tenant, kind: str) -> None:
-    """PyIceberg converts it to UTC, and sends it without a zone."""
-    zone = datetime.timezone(datetime.timedelta(hours=5)) if kind == "timestamptz" else None
-    times: list[Any] = [MOMENT.replace(tzinfo=zone) + datetime.timedelta(microseconds=one) for one in range(3)]
-    schema = pa.schema([("id", pa.int64()), ("at", PARTITION_VALUES[kind][0])])
-    created = tenant.pyiceberg().create_table(f"{NAMESPACE}.timed", schema, properties={"compaction.enabled": "false"})
-    for one, at in enumerate(times):
-        created.append(pa.table([[one], [at]], schema))
-    planned = tenant.pyiceberg(**{"rest-scan-planning-enabled": "true"}).load_table(f"{NAMESPACE}.timed")
-
-    for check, argument, ids in [
-        ("eq", times[1], [1]),
-        ("gt-eq", times[1], [1, 2]),
-        ("lt", times[1], [0]),
-        ("in", [times[0], times[2]], [0, 2]),
-        ("eq", times[1].isoformat(), [1]),
-    ]:
-        for name in ("at", "AT"):
-            scan = {"row_filter": CHECKS[check](name, argument), "case_sensitive": name == "at"}
-            assert ids_in(planned, **scan) == ids
-            assert len(list(planned.scan(**scan).plan_files())) == len(ids)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request for a plan names neither table nor schema")
 @pytest.mark.parametrize("change", ["other columns", "another table"])
 def test_a_planned_scan_of_an_earlier_load_gives_that_loads_rows(table: NativeTable, change: str) -> None:
     table.append(1)
@@ -192,7 +164,6 @@ def test_a_planned_scan_of_an_earlier_load_gives_that_loads_rows(table: NativeTa
         assert planned.scan(snapshot_id=1).count() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=ValidationError, reason="PyIceberg's model of a plan takes no null partition")
 def test_a_planned_scan_reads_a_null_partition(tenant: Tenant) -> None:
     schema = pa.schema([("id", pa.int64()), ("p", pa.int64())])
     created = tenant.pyiceberg().create_table(f"{NAMESPACE}.parted", schema)
@@ -201,6 +172,15 @@ def test_a_planned_scan_reads_a_null_partition(tenant: Tenant) -> None:
     assert ids_in(created) == [1, 2]
 
     assert ids_in(tenant.pyiceberg(**{"rest-scan-planning-enabled": "true"}).load_table(created.name())) == [1, 2]
+
+
+def test_a_catalog_that_was_opened_on_an_earlier_release_is_refused_plans(table: NativeTable) -> None:
+    table.append(1)
+    loaded = table.load()
+    loaded.catalog.properties["rest-scan-planning-enabled"] = "true"
+
+    with pytest.raises(BadRequestError, match="rest-scan-planning-enabled"):
+        ids_in(loaded)
 
 
 def test_racing_writers_land_each_row_once(table: NativeTable) -> None:

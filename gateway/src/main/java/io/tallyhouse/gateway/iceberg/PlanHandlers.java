@@ -13,7 +13,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** Server-side scan planning. A plan is complete at once, so there is none to poll or cancel. */
 record PlanHandlers(Backend backend, ScanPlanner planner) {
     Response plan(Request request) {
-        PlanningMode.refuseJavaWriter(request);
+        PlanningMode.refuseThoseItWouldMislead(request);
         ObjectNode body = request.json();
         PlanTableScanRequest scan = Request.validated("scan", () -> PlanTableScanRequestParser.fromJson(body));
         PlanPage page = backend.onTable(request, table -> planner.plan(table, scan, PlanningMode.isJava(request)));

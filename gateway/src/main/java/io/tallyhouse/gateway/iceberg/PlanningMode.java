@@ -33,8 +33,12 @@ final class PlanningMode {
                 .anyMatch(type -> type instanceof Types.FloatType || type instanceof Types.DoubleType);
     }
 
-    /** A table that was loaded from an earlier release still asks for plans. */
-    static void refuseJavaWriter(Request request) {
+    /** A table or catalog that was loaded from an earlier release still asks for plans. */
+    static void refuseThoseItWouldMislead(Request request) {
+        if (PyIceberg.sent(request)) {
+            throw Failure.UNSUPPORTED.because("PyIceberg may not plan on the server, because it could get the files of"
+                    + " another table or schema than it loaded: set rest-scan-planning-enabled=false");
+        }
         if (mayWrite(request.client()) && isJava(request)) {
             throw Failure.UNSUPPORTED.because(
                     "Iceberg's Java library may plan on the server only with a credential of the role read, because"
@@ -46,7 +50,7 @@ final class PlanningMode {
         return request.header("X-Client-Version").orElse("").startsWith("Apache Iceberg");
     }
 
-    private static boolean mayWrite(Client client) {
+    static boolean mayWrite(Client client) {
         return client.role().includes(TenantRole.WRITE);
     }
 }

@@ -29,7 +29,8 @@ public record ConfigRoutes(Duration requestKeyLifetime) implements RouteSet {
         }
         ObjectNode reply = Json.object();
         reply.putObject("defaults");
-        reply.putObject("overrides").put("prefix", tenant);
+        // PyIceberg's request for a plan does not say which table or columns it loaded, so it must plan for itself.
+        reply.putObject("overrides").put("prefix", tenant).put("rest-scan-planning-enabled", "false");
         reply.put("idempotency-key-lifetime", requestKeyLifetime.toString());
         ArrayNode endpoints = reply.putArray("endpoints");
         routes.all().stream().filter(Route::standard).forEach(route -> endpoints.add(route.toString()));

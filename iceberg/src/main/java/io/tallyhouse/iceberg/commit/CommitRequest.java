@@ -29,19 +29,18 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
  * An engine's commit, with what can be told about it without looking at the table.
  *
  * @param loadedId the snapshot at which the sender's last replacement of the table began, if that is known
- * @param appliesEqualityDeletes whether the sender does so to the rows that it copies
  */
 public record CommitRequest(
         List<UpdateRequirement> requirements,
         List<MetadataUpdate> updates,
         List<RequestKey> keys,
         Optional<Long> loadedId,
-        boolean appliesEqualityDeletes) {
+        boolean isByPyIceberg) {
     private static final int MAX_UPDATES = 100_000;
     private static final int MAX_SNAPSHOTS = 100;
 
     public CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
-        this(requirements, updates, keys, Optional.empty(), true);
+        this(requirements, updates, keys, Optional.empty(), false);
     }
 
     /**
@@ -66,13 +65,11 @@ public record CommitRequest(
     }
 
     public CommitRequest afterLoading(Optional<Long> snapshotId) {
-        return new CommitRequest(requirements, updates, keys, snapshotId, appliesEqualityDeletes);
+        return new CommitRequest(requirements, updates, keys, snapshotId, isByPyIceberg);
     }
 
-    /** Before 0.11, PyIceberg names itself only as the user agent, which a proxy may replace. */
-    public CommitRequest sentBy(String clientVersion, String userAgent) {
-        boolean isPyIceberg = clientVersion.startsWith("PyIceberg") || userAgent.startsWith("PyIceberg");
-        return new CommitRequest(requirements, updates, keys, loadedId, !isPyIceberg);
+    public CommitRequest byPyIceberg(boolean isSo) {
+        return new CommitRequest(requirements, updates, keys, loadedId, isSo);
     }
 
     public boolean createsTable() {

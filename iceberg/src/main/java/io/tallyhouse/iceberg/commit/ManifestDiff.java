@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.iceberg.metadata.PyIcebergNames;
 import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -75,7 +76,10 @@ final class ManifestDiff {
         Map<String, ManifestFile> byPath = new LinkedHashMap<>();
         avro.forEachPiece(open(location), piece -> {
             memory.take(piece.getLength());
-            for (ManifestFile manifest : CoreInternals.readList(piece)) {
+            for (ManifestFile listed : CoreInternals.readList(piece)) {
+                ManifestFile manifest = PyIcebergNames.originalLocation(table, listed.path())
+                        .map(original -> CoreInternals.movedTo(listed, original))
+                        .orElse(listed);
                 int summaries = manifest.partitions() == null
                         ? 0
                         : manifest.partitions().size();

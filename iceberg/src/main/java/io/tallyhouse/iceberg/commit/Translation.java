@@ -99,7 +99,8 @@ final class Translation {
                         .forEach(draft -> ofNulls.keepThoseThatApply(draft, diff.formerDeletes()));
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
-            if (!request.appliesEqualityDeletes()) {
+            if (request.isByPyIceberg()) {
+                UnreadDrops.requireNoneWasMisjudged(commit.getSnapshotsList());
                 new UnappliedDeletes(tables, listing, layout.schema())
                         .requireNoneIsCopiedOver(commit.getSnapshotsList());
             }

@@ -8,19 +8,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.expressions.NamedReference;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.types.Types.TimestampType;
 
 /**
  * Adapts a client's filter to the catalog, which knows columns by their present names and exact case. A request does
@@ -28,8 +27,6 @@ import org.apache.iceberg.types.Types.TimestampType;
  * only if it means the same in each schema that the whole filter fits.
  */
 final class ScanFilters {
-    private static final Pattern ZONELESS = Pattern.compile("[0-9-]+T[0-9:.]+");
-
     private final Expression filter;
     private final boolean caseSensitive;
     private final List<Schema> fitting = new ArrayList<>();
@@ -129,21 +126,8 @@ final class ScanFilters {
         if (!(predicate.term() instanceof NamedReference)) {
             return name.equals(predicate.ref().name()) ? predicate : Expressions.alwaysTrue();
         }
-        Type type = current.findType(fieldId);
         return predicate.literals() == null
                 ? Expressions.predicate(predicate.op(), name)
-                : Expressions.predicate(
-                        predicate.op(),
-                        name,
-                        Lists.transform(predicate.literals(), literal -> zoned(literal.value(), type)));
-    }
-
-    /** PyIceberg converts an instant to UTC, and then spells it with no zone. */
-    private static Object zoned(Object constant, Type type) {
-        return type.equals(TimestampType.withZone())
-                        && constant instanceof CharSequence text
-                        && ZONELESS.matcher(text).matches()
-                ? text + "Z"
-                : constant;
+                : Expressions.predicate(predicate.op(), name, Lists.transform(predicate.literals(), Literal::value));
     }
 }
