@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
+from uuid import UUID
 
 import pytest
 import requests
@@ -17,6 +18,7 @@ from tenants import NAMESPACE, SCHEMA, Tenant
 
 HOSTILE = "<img src=x onerror=alert(1)>\"'&amp;/?#%2F+ é"
 DOUBLE_PRESS_SECONDS = 0.5
+CLOCK_SLACK_SECONDS = 300
 ENDLESS = "SELECT sum(hash(range)) FROM range(1000000000000)"
 
 
@@ -220,6 +222,46 @@ def test_a_statement_whose_reply_was_lost_is_not_run_twice(console: Browser, ten
 
     console.sees("1 row changed", "[role=status]")
     assert submitted(tenant) == [insert]
+
+
+@pytest.mark.parametrize("hours_off", [0, -5, 5])
+def test_keys_are_dated_by_the_clusters_clock(console: Browser, tenant: Tenant, hours_off: int) -> None:
+    before = time.time()
+    console.script(
+        """const [offMs] = arguments, now = Date.now, real = window.fetch;
+           Date.now = () => now() + offMs;
+           window.fetch = (url, request) => {
+             window.lastKey = request.headers?.["Idempotency-Key"] ?? window.lastKey;
+             return real(url, request);
+           };
+           sessionStorage.tallyhouse = JSON.stringify({...JSON.parse(sessionStorage.tallyhouse), renewAtMs: 0});
+           return import("/console/api.js").then((api) => api.renewTokenIfDue());""",
+        hours_off * 3_600_000,
+    )
+    console.press("SQL")
+    run(console, "SELECT 1")
+    console.sees("1 row", "[role=status]")
+
+    key = UUID(console.script("return window.lastKey"))
+    assert key.version == 7
+    assert before - CLOCK_SLACK_SECONDS < (key.int >> 80) / 1000 < time.time() + CLOCK_SLACK_SECONDS
+    assert submitted(tenant) == ["SELECT 1"]
+
+
+def test_a_resend_that_is_too_old_says_so_and_frees_its_statement(console: Browser, tenant: Tenant) -> None:
+    console.script(
+        "sessionStorage.setItem(...arguments)",
+        f'POST /v1/{tenant.name}/queries {{"sql":"SELECT 1"}}',
+        "01000000-0000-7000-8000-000000000000",
+    )
+    console.press("SQL")
+    run(console, "SELECT 1")
+    console.sees("may or may not have been made: key", ".outcome [role=alert]")
+    assert submitted(tenant) == []
+
+    console.press("Try again")
+
+    console.sees("1 row", "[role=status]")
 
 
 def test_try_again_goes_when_its_statement_leaves_the_screen(console: Browser) -> None:

@@ -6,7 +6,7 @@ const ATTEMPTS = 4;
 const TIMEOUT_MS = 40_000;
 const LONGEST_PAUSE_SECONDS = 5;
 // The server looks a key up before it gives one of these, and may give it to that key for good.
-const SETTLING_REFUSALS = [404, 409];
+const SETTLING_REFUSALS = [404, 409, 410];
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -69,7 +69,14 @@ async function newToken(form) {
     throw refusal(reply, false);
   }
   const { access_token: token, expires_in: seconds } = parse(reply.text);
-  return { token, renewAtMs: Date.now() + (seconds * 1000) / 2 };
+  const clockOffsetMs = issuedAtMs(token, seconds) - Date.now();
+  return { token, renewAtMs: Date.now() + (seconds * 1000) / 2, clockOffsetMs };
+}
+
+/** By the cluster's clock, and up to a second early, since a token's expiry is rounded up. */
+function issuedAtMs(token, lifetimeSeconds) {
+  const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+  return (claims.exp - lifetimeSeconds - 1) * 1000;
 }
 
 export async function renewTokenIfDue() {
@@ -104,6 +111,17 @@ function parse(text) {
   return text ? JSON.parse(text, exact) : null;
 }
 
+/**
+ * A UUIDv7, whose date lets the server tell a key that it has lost from a new one. The browser's clock may be hours
+ * wrong, so a session that has not learned the cluster's, as the operator's has not, sends keys with no date.
+ */
 function newKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const hex = (number, digits) => number.toString(16).padStart(digits, "0");
+  const random = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => hex(byte, 2)).join("");
+  const offsetMs = session()?.clockOffsetMs;
+  if (offsetMs === undefined) {
+    return random;
+  }
+  const time = hex(Date.now() + offsetMs, 12);
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${random.slice(0, 3)}-8${random.slice(3, 6)}-${random.slice(6, 18)}`;
 }
