@@ -15,3 +15,15 @@ By the code, any lasting 429 or 500 after the start of the commit did the same, 
 **Cost.** With the defaults, a write whose outcome cannot be learned for 25 hours is reported as unknown, where it used to wait. Until then it still keeps its slot.
 
 **Test.** `WorkerTest#aCommitThatNeverGetsAnAnswerIsTriedPastItsDeadlineButNotForEver` failed without the fix. On three real nodes, with a deadline of 20 s and keys of 10 s, the statement was still running at 100 s, and now fails at 38 s.
+
+## A write that had landed waited as long
+
+**Found by** the same reviewer, from the code. A write whose commit had succeeded, but whose one-row result could not be stored, kept its slot for those 25 hours and was then reported as unknown.
+
+**Cause.** The engine gave the worker an outcome only together with its result, so the worker could not tell a failed result from a failed commit.
+
+**Fix.** The engine says when the write has landed. If the result still fails a minute later, the statement finishes with its count of changed rows and no page.
+
+**Cost.** The `rows` route of such a statement gives 410, and Flight SQL gives its count but no result set.
+
+**Tests.** `WorkerTest#aWriteThatLandedFinishesThoughItsCountCannotBeStored` failed without the fix. `SqlRerunsIT#aWriteWhoseResultIsRefusedHasSaidThatItLanded` covers the real engine's part.

@@ -26,7 +26,7 @@ export function queryView(route, onEnd) {
         progress.value = query.progress;
         if (!isOpen(query)) {
           controls.remove();
-          show(body, query.error ? problem(query.error) : query.result && rows(route));
+          show(body, query.error ? problem(query.error) : query.result?.pages > 0 && rows(route));
           return onEnd();
         }
       } catch (error) {

@@ -18,6 +18,9 @@ public interface Attempt {
      */
     void saveBeforeCommit(ByteString checkpoint);
 
+    /** The write has landed. Only its result is left to give, which may still fail. */
+    void landed(Outcome outcome);
+
     /** From 0 to 1, about once a second. It must not block. */
     void progress(double fraction);
 

@@ -163,12 +163,14 @@ final class Execution {
 
     /** The change has been made, so no failure here may pass for the statement's own. */
     private Outcome count(long rows, Sandbox sandbox, Scans scans) {
+        Outcome outcome = new Outcome(false, rows, scans.filesRead(), scans.bytesRead());
+        attempt.landed(outcome);
         try {
             sandbox.export("SELECT %d::BIGINT AS count".formatted(rows), attempt.results());
         } catch (RuntimeException failure) {
             throw Failure.UNKNOWN.because("cannot give the result: " + Throwables.getRootCause(failure), failure);
         }
-        return new Outcome(false, rows, scans.filesRead(), scans.bytesRead());
+        return outcome;
     }
 
     private void save(Map<String, Source> sources) {

@@ -23,6 +23,7 @@ import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.results.PageWriter;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +38,9 @@ final class Run {
 
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+    /** How long a write that has landed keeps its slot for the sake of the page that repeats its count. */
+    private static final Duration COUNT_PATIENCE = Duration.ofMinutes(1);
+
     private static final int MAX_MESSAGE_CHARS = 4000;
 
     /** It must fit one command, and one reply together with the statement. */
@@ -46,6 +50,8 @@ final class Run {
             Set.of(Failure.UNAUTHENTICATED, Failure.FORBIDDEN, Failure.EXPIRED);
 
     private static final Set<Failure> PIN_IS_GONE = Set.of(Failure.NOT_FOUND, Failure.EXPIRED);
+
+    private record Landing(Outcome outcome, long atMs) {}
 
     private final Query query;
     private final Job job;
@@ -57,6 +63,7 @@ final class Run {
     /** Whether an earlier try may have sent the change that the checkpoint holds. */
     private boolean resending;
 
+    private volatile Optional<Landing> landing = Optional.empty();
     private long saves;
     private boolean othersWaiting;
 
@@ -139,6 +146,14 @@ final class Run {
             }
             // The interrupt may have surfaced as any failure, which must not become the query's.
             requireHeld();
+            if (landing.isPresent() && (!Workshop.mayPass(failure) || isOutOfPatience(landing.get()))) {
+                LOG.warn(
+                        "query {} landed, and ends with no page: {}",
+                        query.getId().getUuid(),
+                        failure.getMessage());
+                return QueryCommand.End.newBuilder()
+                        .setResult(result(landing.get().outcome(), Result.newBuilder()));
+            }
             if (mayStartOver && PIN_IS_GONE.contains(failure.failure())) {
                 mayStartOver = false;
                 dropPins();
@@ -169,6 +184,10 @@ final class Run {
         return workshop.clock().millis() > deadlineMs + query.getLifetimes().getKeyMs();
     }
 
+    private boolean isOutOfPatience(Landing known) {
+        return workshop.clock().millis() - known.atMs() > COUNT_PATIENCE.toMillis();
+    }
+
     private Result tryOnce() throws InterruptedException {
         resending = committing;
         PageWriter pages = workshop.results().writer(query.getId());
@@ -180,7 +199,11 @@ final class Run {
                 !QuerySubmitters.clientOf(query).role().includes(TenantRole.WRITE),
                 job.getDescribeOnly());
         Outcome outcome = workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
-        Result.Builder result = pages.finish().setFilesRead(outcome.filesRead()).setBytesRead(outcome.bytesRead());
+        return result(outcome, pages.finish());
+    }
+
+    private static Result result(Outcome outcome, Result.Builder pages) {
+        Result.Builder result = pages.setFilesRead(outcome.filesRead()).setBytesRead(outcome.bytesRead());
         if (!outcome.isQuery()) {
             result.setRowsChanged(outcome.rows());
         }
@@ -248,6 +271,14 @@ final class Run {
             save(saved, true);
         }
 
+        /** A write that found nothing to change is planned anew by the next try, which may find something. */
+        @Override
+        public void landed(Outcome outcome) {
+            if (committing && landing.isEmpty()) {
+                landing = Optional.of(new Landing(outcome, workshop.clock().millis()));
+            }
+        }
+
         @Override
         public void progress(double fraction) {
             progress = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
@@ -275,6 +306,7 @@ final class Run {
                 throw Failure.UNAVAILABLE.because("the worker has given up the query", stopped);
             }
             checkpoint = saved;
+            landing = Optional.empty();
             committing = beforeCommit;
             resending = false;
         }

@@ -5,6 +5,7 @@ import static io.tallyhouse.model.Failure.EXPIRED;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.NO_SUCH_VIEW;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
+import static io.tallyhouse.model.Failure.UNKNOWN;
 import static io.tallyhouse.tests.harness.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -438,15 +439,31 @@ class SqlRerunsIT extends SqlTest {
     void aResultThatIsRefusedHalfwayLeavesNoProcessWaiting() {
         run("CREATE TABLE t PARTITIONED BY (part) AS SELECT range % 8 AS part, md5(range::TEXT) FROM range(400000)");
         TestEngine.Query query = streaming.query(tenant, "FROM t");
-        query.sink = new OutputStream() {
+        query.sink = dyingSink();
+        assertFails(UNAVAILABLE, "died", query::finish);
+
+        assertRows("SELECT count(*) FROM t", "400000");
+    }
+
+    @Test
+    void aWriteWhoseResultIsRefusedHasSaidThatItLanded() {
+        run("CREATE TABLE t (id BIGINT)");
+        TestEngine.Query query = streaming.query(tenant, "INSERT INTO t VALUES (1), (2)");
+        query.sink = dyingSink();
+
+        assertFails(UNKNOWN, "cannot give the result", query::finish);
+
+        assertThat(query.landed.rows()).isEqualTo(2);
+        assertRows("SELECT count(*) FROM t", "2");
+    }
+
+    private static OutputStream dyingSink() {
+        return new OutputStream() {
             @Override
             public void write(int octet) {
                 die();
             }
         };
-        assertFails(UNAVAILABLE, "died", query::finish);
-
-        assertRows("SELECT count(*) FROM t", "400000");
     }
 
     private static void die() {

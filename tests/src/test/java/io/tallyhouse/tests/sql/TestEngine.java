@@ -30,6 +30,7 @@ final class TestEngine implements AutoCloseable {
         Runnable beforeCommit = () -> {};
         Runnable afterSaveBeforeCommit = () -> {};
         OutputStream sink;
+        Outcome landed;
         boolean readOnly;
         boolean describeOnly;
         volatile double progress;
@@ -88,6 +89,11 @@ final class TestEngine implements AutoCloseable {
             once = afterSaveBeforeCommit;
             afterSaveBeforeCommit = () -> {};
             once.run();
+        }
+
+        @Override
+        public void landed(Outcome outcome) {
+            landed = outcome;
         }
 
         @Override
