@@ -8,7 +8,12 @@
 
 **Fix.** A read that was open at a rebuild starts over once, on new snapshots, if it finds a pin gone. A worker also tells the ledger when a statement that failed is no write, and that failure is then reported as it is.
 
-**What remains.** The ledger still gives the 500 if it ends such a read itself: on a cancel, at the deadline, or after four lost workers.
+That left the ends that the ledger makes itself: a cancel, the deadline, and four lost workers. So a submission now says whether its statement only reads, and the ledger keeps any outcome of one that does.
+
+**What remains.** A statement of over 16,384 characters is not read at its submission, since its tokens take many times its size and no slot bounds the submissions. Such a read still gets the 500 at those three ends.
+`WorkerTest#aLongReadThatIsCancelledAfterARebuildSaysSoToo` is expected to fail.
 
 **Tests.** `WorkerTest#aReadWhosePinsALostRunReleasedStartsOverAfterARebuild` and `#afterARebuildOnlyAWritesFailureIsUnknown` failed before the fix. `#butWithoutARebuildItKeepsToItsSnapshots` guards the other side.
 In the tester's case on five real nodes, the `SELECT` now finishes.
+
+`QueryRoutesTest#afterARebuildOnlyAReadIsKnownToBeCancelled`, `WorkerTest#afterARebuildAReadThatPassesItsDeadlineSaysSo` and `#soDoesOneThatLosesItsLastWorker` failed before the second fix. Its cost, one more pass over each short statement, was not measured.

@@ -18,6 +18,11 @@ record NoWorkers(QueryLedger ledger) implements QueryService {
     }
 
     @Override
+    public boolean surelyOnlyReads(String sql) {
+        return sql.startsWith("SELECT");
+    }
+
+    @Override
     public void wake() {}
 
     @Override

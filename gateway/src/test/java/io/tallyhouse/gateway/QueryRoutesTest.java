@@ -3,6 +3,7 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.catalog.queries.QueryLedger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryRoutesTest {
     private final TestGateway gateway = new TestGateway(Map.of("limit.open-queries", "3"));
@@ -66,6 +69,19 @@ class QueryRoutesTest {
                 .isEqualTo("cancelled");
         submit(acme);
         acme.caller.get(queries + "/" + first + "/rows").refused(409, "cancelled");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT 1, cancelled", "DROP TABLE t, failed"})
+    void afterARebuildOnlyAReadIsKnownToBeCancelled(String sql, String state) {
+        JsonNode open = acme.caller.post(queries, "{'sql':'%s'}".formatted(sql)).ok();
+        gateway.groups().saveForRebuild(QueryLedger.SHARD).run();
+
+        JsonNode ended = acme.caller
+                .delete(queries + "/" + open.get("query-id").asText())
+                .ok();
+
+        assertThat(ended.get("state").asText()).isEqualTo(state);
     }
 
     @Test

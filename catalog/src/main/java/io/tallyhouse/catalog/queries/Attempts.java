@@ -54,7 +54,7 @@ final class Attempts {
     static QueryReply.Builder save(QueryCommand.Save save, QueryEdits edits) {
         Query query = held(save.getId(), save.getAttempt(), edits);
         if (query.getMayHaveEnded() && save.getCommitting()) {
-            edits.put(QueryStates.ended(query, Query.State.FAILED, edits.now()));
+            edits.put(QueryStates.ended(query, Query.State.FAILED, edits.now()).clearOnlyReads());
             return QueryReply.newBuilder().setRefusal(QueryStates.problem(notHeld()));
         }
         Job job = edits.read().job(save.getId());

@@ -22,6 +22,9 @@ public interface QueryService {
 
     Lifetimes lifetimes();
 
+    /** False for a write, and for a statement that is too long to tell cheaply. */
+    boolean surelyOnlyReads(String sql);
+
     /** Says that a query has been submitted here, so that this node's worker need not wait to be polling. */
     void wake();
 

@@ -53,8 +53,9 @@ final class Rollbacks {
             return query;
         }
         query.clearMayHaveEnded();
-        boolean holds = query.getState() == Query.State.FINISHED
-                && (query.getCommitting() || !query.getResult().hasRowsChanged());
+        boolean holds = (query.getOnlyReads() && !query.getCommitting())
+                || (query.getState() == Query.State.FINISHED
+                        && (query.getCommitting() || !query.getResult().hasRowsChanged()));
         return holds ? query : query.setState(Query.State.FAILED).clearResult().setProblem(UNKNOWN_OUTCOME);
     }
 }

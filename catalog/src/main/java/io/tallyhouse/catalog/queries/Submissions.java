@@ -40,6 +40,7 @@ final class Submissions {
                 .setRequestKey(key.getKey())
                 .setFingerprint(key.getFingerprint())
                 .setMayHaveEnded(submit.getMayBeResent() && Rollbacks.mayHaveLost(key.getKey(), edits.rows()))
+                .setOnlyReads(submit.getOnlyReads())
                 .setSubmittedAtMs(now.wallTimeMs())
                 .setDeadlineMs(deadlineMs)
                 .setDueMs(deadlineMs));

@@ -77,6 +77,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                         .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
                         .setSubmitter(QuerySubmitters.of(request.client()))
                         .setJob(job)
+                        .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
                         .setLifetimes(queries.lifetimes())
                         .setKey(request.requestKey()
                                 .orElseGet(() ->

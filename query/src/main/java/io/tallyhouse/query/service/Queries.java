@@ -11,6 +11,7 @@ import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.Engine;
+import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.results.JsonRows;
 import io.tallyhouse.query.results.Results;
 import java.time.InstantSource;
@@ -22,6 +23,9 @@ import org.apache.arrow.memory.RootAllocator;
 
 /** One node's part in queries. Every node reads results, and one with a worker also runs and tidies queries. */
 public final class Queries implements QueryService, AutoCloseable {
+    /** Tokens take far more memory than their text, and no slot bounds how many submissions are read at once. */
+    private static final int MAX_CHARS_READ_AT_SUBMISSION = 16 << 10;
+
     private final QueryLedger ledger;
     private final Results results;
     private final InstantSource clock;
@@ -71,6 +75,11 @@ public final class Queries implements QueryService, AutoCloseable {
     @Override
     public Lifetimes lifetimes() {
         return lifetimes;
+    }
+
+    @Override
+    public boolean surelyOnlyReads(String sql) {
+        return sql.length() <= MAX_CHARS_READ_AT_SUBMISSION && Statements.onlyReads(sql);
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.tallyhouse.catalog.table.state.TableMachine;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.DiskHealth;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -51,6 +52,7 @@ class WorkerTest {
 
     private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
     private static final ByteString PINS = ByteString.copyFromUtf8("the pins");
+    private static final String LONG_READ = "SELECT 1" + ", 1".repeat(10_000);
     private static final Outcome ONE_ROW_CHANGED = new Outcome(false, 1, 0, 0);
 
     private final MemoryGroups groups =
@@ -130,6 +132,24 @@ class WorkerTest {
     }
 
     @Test
+    void aWriteThatLandedFinishesThoughItsCountCannotBeStored() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            if (!attempt.checkpoint().equals(WRITE)) {
+                attempt.saveBeforeCommit(WRITE);
+            }
+            attempt.landed(ONE_ROW_CHANGED);
+            groups.advance(Duration.ofSeconds(40));
+            throw Failure.UNAVAILABLE.because("the store is full");
+        });
+
+        Query ended = ended(id);
+
+        assertThat(ended.getState()).isEqualTo(Query.State.FINISHED);
+        assertThat(ended.getResult().getRowsChanged()).isEqualTo(1);
+    }
+
+    @Test
     void aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild() {
         QueryId id = submit();
         ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
@@ -190,6 +210,51 @@ class WorkerTest {
         });
 
         assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aWorkerTellsOfAReadThatWasTooLongToJudgeAtItsSubmission() {
+        QueryId id = submit(LONG_READ);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        startWorker(_ -> {
+            throw Failure.EXPIRED.because("no");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("EXPIRED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT * FROM t, EXPIRED", "DROP TABLE t, UNKNOWN"})
+    void afterARebuildAReadThatPassesItsDeadlineSaysSo(String sql, String reported) {
+        QueryId id = submit(sql);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.advance(Duration.ofDays(1));
+
+        ledger.beat(QueryCommand.Beat.newBuilder());
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT * FROM t, UNAVAILABLE", "DROP TABLE t, UNKNOWN"})
+    void soDoesOneThatLosesItsLastWorker(String sql, String reported) {
+        QueryId id = pinnedByADeadWorker(sql);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        ledger.beat(QueryCommand.Beat.newBuilder().setMaxLostLeases(1));
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aLongReadThatIsCancelledAfterARebuildSaysSoToo() {
+        QueryId id = submit(LONG_READ);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        Query.State state = ledger.cancel(id).getQuery().getState();
+
+        KnownBug.stillFails("FAILED", () -> assertThat(state).isEqualTo(Query.State.CANCELLED));
     }
 
     private QueryId pinnedByADeadWorker(String sql) {
@@ -303,6 +368,7 @@ class WorkerTest {
                 .setSubmitter(QuerySubmitters.of(new Client(
                         new io.tallyhouse.catalog.home.Tenant(1, "acme", 1), Client.FIRST, TenantRole.WRITE, 1)))
                 .setJob(Job.newBuilder().setSql(sql))
+                .setOnlyReads(queries.surelyOnlyReads(sql))
                 .setKey(RequestKey.newBuilder().setKey("k"))
                 .setLifetimes(queries.lifetimes())
                 .setMaxOpen(1));
