@@ -10,4 +10,7 @@ After a rename they were in both tables. A post that first landed on this releas
 **What was done.** The code is unchanged, and no fix was tried. The case needs a resend, an upgrade and a drop or rename within one key's lifetime, which is an hour by default, and 0.2.0 behaved the same.
 The changelog's steps for upgrading say to let such posts finish first, or to wait that long before a drop or rename.
 
-**Test.** None was added. The tester's script needs a node of 0.2.0, and we did not run it again.
+We weighed two fixes later, and built neither. Copying every table's keys to its home shard at the upgrade is a migration across shards, and 0.2.0 did not record which keys were of creating posts.
+Refusing to make a table for a key that is dated before the upgrade would also refuse the first posts of senders that retried through the upgrade, and would miss undated keys.
+
+**Test.** `FinalAnswersIT#norDoesOneThatLandedBeforeTheUpgrade` is expected to fail. It runs no node of 0.2.0: a post without `create` stands in, since that too leaves its key only in the table.

@@ -9,5 +9,6 @@ that node served the secret's earlier storage credentials. The manual said that 
 
 **State.** Open, as one case of [a node that has not heard of a revocation](bug-restart-forgets-a-refused-key.md). The manual now says which refusals are kept, which is no fix.
 I weighed keeping the keyring at each refused sign-in, and did not build it: a caller with no credentials could then make a node write files, and a node that had seen no request would still serve.
+A second look found a further danger. A client id names its home shard, and nobody has checked that claim when a sign-in is refused, so a lease made from it could shut the real tenant out of that node.
 
-**Test.** `KeyringLeaseTest#aNodeThatNeverHeardOfARevocationStopsItsPinsInAnOutage` is the expected failure for the whole kind. None covers the sign-in itself.
+**Test.** `KeyringLeaseTest#aNodeThatNeverHeardOfARevocationStopsItsPinsInAnOutage` is the expected failure for the whole kind. `TenantRoutesTest#aNodeThatRefusedASecretsSignInServesNoneOfItsPinsInAnOutage` is the one for the sign-in.

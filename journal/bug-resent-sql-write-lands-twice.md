@@ -13,12 +13,21 @@ Keys that a node makes for unkeyed requests are exempt. A power cut sets no such
 
 **Still open.** A resend writes again in three cases:
 
-- Its key is no UUIDv7, as the console's are not. `QueryLedgerTest#norDoesOneWhoseKeyHasNoDate` is expected to fail.
+- Its key is no UUIDv7. `QueryLedgerTest#norDoesOneWhoseKeyHasNoDate` is expected to fail.
 - Its client's clock was ahead by more than the time from the submission to the rebuild. A margin would fail every client's first writes after a rebuild.
-- Volumes were rolled back block by block, to a moment at which the ledger lacked the query and the table had its rows. That looks like a power cut.
+- Volumes were rolled back block by block, to a moment at which the ledger lacked the query and the table had its rows. That looks like a power cut. `QueryLedgerTest#norOneThatARollbackOfAllVolumesLost` is expected to fail.
 
-We weighed two ways to cover all keys, and built neither. Distrusting undated keys would fail every write from the console for an hour after a rebuild, or after a move of the nodes' directories.
+We weighed two ways to cover all keys, and built neither. Distrusting undated keys would fail every write with such a key, new ones too, for an hour after a rebuild, or after a move of the nodes' directories.
 Deriving the commit's key from the client's would not stop a cancelled write, and a second `CREATE OR REPLACE` could ask another shard than the first did.
 
 **Test.** `QueryLedgerTest#aResentSubmissionThatARebuildLostDoesNotWriteAgain` failed before the fix. `#aRebuildSparesResentReadsAndTheKeysThatNodesMake` and `#aWriteThatWasSentThroughAPowerCutStillLands` guard the other side.
 In the tester's case on five real nodes, the resend now fails with 500, the row is there once, and a write with a new key lands within a second of that. The case of a backup was not run.
+
+## The console's keys
+
+The console was our one client whose keys had no date. A tenant's session now sends UUIDv7 keys. Dating them by the browser's clock was rejected, since a clock that is an hour slow would get 410 for every change.
+The console reads the cluster's time from each new token's expiry instead. The operator's session has no such token and runs no SQL, so its keys stay undated.
+
+A kept key can now grow too old. Its 410 settles it: the page says that the change may have been made, and the next press uses a new key. Before, such a resend ran again with no warning.
+
+`test_console.py#test_keys_are_dated_by_the_clusters_clock` and `#test_a_resend_that_is_too_old_says_so_and_frees_its_statement` failed before the fix. No browser was run across a rebuild.

@@ -31,6 +31,7 @@ The empty file `doubt` now stays in the data directory until the doubt is settle
 **A cancelled write could land once.** The copy was made while the write was committing. It then lost a conflict, and was cancelled before its next try. The rebuilt ledger had it sent again, and it landed if
 its table's shard had also gone back to before the conflict. No node then knows of the cancel. Now a rebuild, or a backup that is seen to be one, marks the committing queries, and the worker that takes one ends it with 500 unsent.
 The cost is that 500, where a resend used to learn the outcome. After a power cut the change is still resent, so the gap stays for volumes that are rolled back block by block, which look the same.
+Banning the resend after every such reboot was rejected, since each power cut would then turn the commits that were under way into 500s. `QueryLedgerTest#aCancelledWriteIsNotResentAfterARollbackOfAllVolumes` is expected to fail.
 `WorkerTest#aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild` failed before the fix. It was not run on real nodes.
 
 **A resent submission could write twice.** That has [a file of its own](bug-resent-sql-write-lands-twice.md).

@@ -13,6 +13,7 @@ import io.tallyhouse.model.KnownBug;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -172,6 +173,19 @@ class TenantRoutesTest extends GatewayTestBase {
         operator.delete(ACME + "/credentials/default").refused(429, "no leader");
 
         acme.caller.post(pin + "/renew", "{}").ok();
+    }
+
+    @Test
+    void aNodeThatRefusedASecretsSignInServesNoneOfItsPinsInAnOutage() {
+        String pin = pinAFile();
+        // As another node would, so that this one is not told.
+        gateway.backend().home().credentials().revoke(acme.tenant, "default", Optional.empty());
+        assertThat(acme.signIn().status()).isEqualTo(401);
+        loseTheHomeShard();
+
+        int status = acme.caller.get(pin + "/files").status();
+
+        KnownBug.stillFails("200", () -> assertThat(status).isIn(401, 429));
     }
 
     /** A pin that outlives its token's hour needs another for its renewals. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.RawHttp;
 import io.tallyhouse.tests.harness.TestCluster;
@@ -132,6 +133,18 @@ class FinalAnswersIT {
         assertRefused(post(CREATING, key, EVENT), 410, "key '" + key + "'");
         assertThat(tenant.tables(Events.NAMESPACE)).isEmpty();
         assertLands(post(CREATING, "new", EVENT));
+    }
+
+    /** Release 0.2.0 kept a creating post's key only in its table, as a post without {@code create} still does. */
+    @Test
+    void norDoesOneThatLandedBeforeTheUpgrade() throws Exception {
+        Events.create(tenant, "t");
+        assertLands(post("/events", "k", EVENT));
+        tenant.dropTable(NAME);
+
+        int status = post(CREATING, "k", EVENT).statusCode();
+
+        KnownBug.stillFails("but was: 200", () -> assertThat(status).isEqualTo(410));
     }
 
     @Test

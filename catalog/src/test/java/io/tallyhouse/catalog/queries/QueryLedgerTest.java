@@ -279,6 +279,43 @@ class QueryLedgerTest {
     }
 
     @Test
+    void norOneThatARollbackOfAllVolumesLost() {
+        Runnable rollback = groups.saveBackup(QueryLedger.SHARD);
+        String key = datedKey();
+        assertMayCommit(submit(ledger, 1, key));
+        groups.advance(Duration.ofMinutes(10));
+        rollback.run();
+        leader.set(new QueryMachine(new LedgerDoubt(true)));
+
+        submit(ledger, 1, key);
+
+        Query resent = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        KnownBug.stillFails("to raise a throwable", () -> assertMayNotCommit(resent));
+    }
+
+    @Test
+    void aCancelledWriteIsNotResentAfterARollbackOfAllVolumes() {
+        QueryId id = submit(1);
+        Query held = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        ledger.save(save(held, 1, true));
+        Runnable rollback = groups.saveBackup(QueryLedger.SHARD);
+        ledger.save(save(held, 2, false));
+        assertThat(ledger.cancel(id).getQuery().getState()).isEqualTo(Query.State.CANCELLED);
+        groups.advance(LEASE);
+        rollback.run();
+        leader.set(new QueryMachine(new LedgerDoubt(true)));
+        ledger.noteLeadersDoubt();
+
+        Query rerun = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+
+        KnownBug.stillFails(
+                "the ban on resending",
+                () -> assertThat(rerun.getMayNotResend())
+                        .as("the ban on resending")
+                        .isTrue());
+    }
+
+    @Test
     void aRebuildSparesResentReadsAndTheKeysThatNodesMake() {
         String clients = datedKey();
         groups.advance(Duration.ofMillis(1));
