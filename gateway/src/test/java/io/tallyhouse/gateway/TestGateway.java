@@ -123,6 +123,11 @@ public final class TestGateway implements AutoCloseable {
         }
 
         @Override
+        public Set<Integer> tenants() {
+            return Set.of();
+        }
+
+        @Override
         public void keep(int tenant, Keyring keyring) {}
     }
 

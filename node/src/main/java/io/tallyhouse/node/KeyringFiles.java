@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -38,6 +39,11 @@ final class KeyringFiles implements KeyringMemory {
     @Override
     public Keyring recall(int tenant) {
         return kept.getOrDefault(tenant, Keyring.getDefaultInstance());
+    }
+
+    @Override
+    public Set<Integer> tenants() {
+        return Set.copyOf(kept.keySet());
     }
 
     @Override

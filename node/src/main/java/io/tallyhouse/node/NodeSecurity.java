@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class NodeSecurity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
     private static final long POLL_SECONDS = 1;
+    private static final long SUSPENSION_POLL_SECONDS = 10;
 
     private final NodeConfig config;
     private final OperatorTokens operatorTokens;
@@ -58,6 +59,8 @@ final class NodeSecurity implements AutoCloseable {
                 config.settings(),
                 InstantSource.system(),
                 System::nanoTime);
+        var _ = timer.scheduleWithFixedDelay(
+                permits::recheckSuspensions, SUSPENSION_POLL_SECONDS, SUSPENSION_POLL_SECONDS, TimeUnit.SECONDS);
         Tokens tokens = new Tokens(secret, config.settings().get(GatewaySettings.TOKEN_LIFETIME), permits, clock);
         return new Gateway.Security(secret, new Guard(tokens, operatorTokens), permits, tls());
     }

@@ -176,13 +176,18 @@ final class KeyringLease {
         Set<Reach> unread = last.number() <= distrustedThrough ? changes : Set.of();
         changes = Sets.union(unread, Set.of(change)).immutableCopy();
         distrustedThrough = readsBegun;
+        renew();
+    }
+
+    /** Does not wait. */
+    void renew() {
         var _ = read();
     }
 
     private void renewIfDue(Reading known) {
         if ((failedAtNanos.isPresent() || ageMs(known) > trustMs * RENEWED_AFTER)
                 && nanoTime.getAsLong() - begunAtNanos > RETRY_MS * 1_000_000) {
-            var _ = read();
+            renew();
         }
     }
 

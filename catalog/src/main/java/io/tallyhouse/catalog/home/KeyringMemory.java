@@ -1,11 +1,14 @@
 package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.home.proto.Keyring;
+import java.util.Set;
 
-/** Keeps what a node has heard of ended secrets through its restart. Neither call waits for a disk. */
+/** Keeps what a node has heard of ended secrets through its restart. No call waits for a disk. */
 public interface KeyringMemory {
     /** Empty if nothing was kept. */
     Keyring recall(int tenant);
+
+    Set<Integer> tenants();
 
     void keep(int tenant, Keyring keyring);
 }

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Settings;
@@ -67,13 +68,24 @@ public final class TenantPermits implements Permits {
         return new LeasedPermit(lease(secret.tenant(), secret.homeShard()), secret.serial());
     }
 
+    /** Call it regularly. A suspension stops pinned reads in an outage, so its end must be heard of before one. */
+    public void recheckSuspensions() {
+        for (int tenant : memory.tenants()) {
+            Keyring kept = memory.recall(tenant);
+            if (kept.getSuspension().getSuspended() && kept.getHomeShard() > 0) {
+                lease(tenant, kept.getHomeShard()).renew();
+            }
+        }
+    }
+
     private KeyringLease lease(int tenant, int homeShard) {
         return leases.get(
                 tenant,
                 _ -> new KeyringLease(
                         () -> tenants.keyring(homeShard, tenant),
                         memory.recall(tenant),
-                        news -> memory.keep(tenant, news),
+                        news -> memory.keep(
+                                tenant, news.toBuilder().setHomeShard(homeShard).build()),
                         trust,
                         clock,
                         nanoTime));

@@ -3,15 +3,22 @@ package io.tallyhouse.tests.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.harness.Events;
 import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -70,5 +77,46 @@ class HomeOutageIT {
         } finally {
             cluster.node("node1").resume();
         }
+    }
+
+    @Test
+    void aSuspensionThatEndedBeforeAnOutageStopsNoPinThoughTheTenantHasNotCalledThatNodeSince() throws Exception {
+        TestNode store = cluster.node("node2");
+        Tallyhouse elsewhere = cluster.clientOf(List.of(cluster.node("node1")));
+        Admin operator = elsewhere.admin(cluster.adminToken());
+        Tenant tenant = elsewhere.tenant(cluster.newTenant());
+        Table table = Events.create(tenant, "events");
+        table.append(Events.rows(1));
+        try (Pin pin = table.pin()) {
+            StorageKeys keys = pin.storage().keys();
+            String file = pin.files().dataFiles().getFirst().location().replaceFirst("s3://[^/]+", "");
+            operator.suspend(tenant.name());
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> S3Call.send(store, keys, "GET", file, "").status() == 403);
+            await().atMost(TestCluster.PATIENCE).until(() -> remembersASuspension(store));
+            store.stop();
+            cluster.restartAndSettle();
+
+            operator.resume(tenant.name());
+            await().atMost(TestCluster.PATIENCE).until(() -> !remembersASuspension(store));
+            // Once another tenant can write, the restarted store needs nothing more from the other node.
+            Events.create(elsewhere.tenant(cluster.newTenant()), "events").append(Events.rows(1));
+
+            cluster.node("node1").pause();
+            try {
+                assertThat(S3Call.send(store, keys, "GET", file, "").status()).isEqualTo(200);
+            } finally {
+                cluster.node("node1").resume();
+            }
+        }
+    }
+
+    private static boolean remembersASuspension(TestNode node) throws IOException {
+        File[] kept = node.disk().resolve("keyrings").toFile().listFiles((_, name) -> name.matches("[0-9]+"));
+        return kept != null
+                && kept.length > 0
+                && Keyring.parseFrom(Files.readAllBytes(kept[0].toPath()))
+                        .getSuspension()
+                        .getSuspended();
     }
 }
