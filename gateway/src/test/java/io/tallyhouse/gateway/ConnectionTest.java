@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
@@ -240,6 +241,24 @@ class ConnectionTest {
             assertThat(status(waiting)).isEqualTo(204);
         }
         awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void aStoppingNodeAnswersARequestThatItHasBegun() throws IOException {
+        try (Socket slow = open(head("/echo", acme, "Expect: 100-continue\r\nContent-Length: 10"))) {
+            String consent = "HTTP/1.1 100 Continue\r\n\r\n";
+            assertThat(slow.getInputStream().readNBytes(consent.length()))
+                    .asString(UTF_8)
+                    .isEqualTo(consent);
+
+            gateway.close();
+            start(Map.of());
+
+            String reply = new String(slow.getInputStream().readAllBytes(), UTF_8);
+            KnownBug.stillFails(
+                    "the final reply",
+                    () -> assertThat(reply).as("the final reply").startsWith("HTTP/1.1"));
+        }
     }
 
     private void start(Map<String, String> settings) {
