@@ -21,7 +21,6 @@ deleted rows would never have been erased. The Java client still gives its calle
 **Cause.** Posted events were checked for a repeated key, and the rows of posted files were not.
 
 **Fix.** Both now use `MapKeys`, and the file gets 400 with its row and column. Keeping only the last value would have dropped one in silence.
-A file that is not decoded is not checked: one that a writer commits itself, or posts with `trust-footer`.
 
 **Cost.** A set of keys for each decoded map of two entries or more. Not measured.
 
@@ -29,3 +28,22 @@ A file that is not decoded is not checked: one that a writer commits itself, or 
 
 An independent tester (a model), on that fix, then posted the keys `0.0` and `-0.0`. They passed, since their texts differ, and SQL gave the first value for both.
 `MapKeys` now takes the zeros for one key, as SQL does. `test_files.py#test_both_zeros_are_one_key` failed before that.
+
+## In a file that is not decoded
+
+**Cause.** A file that was posted with `trust-footer` was never decoded, and no footer shows a repeated key. pyarrow takes a map as a list of pairs, and writes whatever it is given.
+
+**Fix.** Such a file is now decoded if it has a map, unless Java wrote it. A sound one is still kept as it is.
+
+**Cost.** It loses the fast way, and has the limits of a decoded file. Not timed.
+
+**Test.** `test_files.py#test_so_it_is_in_a_file_whose_footer_is_trusted` failed in both cases before the fix.
+
+**What is still open.** These remedies were judged by reading, and not built.
+
+| case | why it is not checked |
+|---|---|
+| A trusted file from a Java writer | The Java client's `append` posts these, and a decoded file's limit of 4 MB a row would refuse appends that land today. Its rows hold Java maps, which repeat a key only where `equals` differs from SQL, as for `0.0` and `-0.0`. |
+| A file that a writer commits | A commit names its files, which may be gigabytes, and the catalog reads none of them. Decoding them would put that work between the engine's load and its compare-and-swap, which a busy table would then always refuse. A later check could only report the file. |
+
+`test_files.py#test_so_it_is_in_a_file_that_an_engine_commits` shows the second with PyIceberg, and is expected to fail.

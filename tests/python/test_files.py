@@ -7,6 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.table import Table
 
@@ -196,6 +197,35 @@ def test_a_map_whose_key_repeats_is_refused(tenant: Tenant, kind: Any, key: Any,
         post(tenant, parquet(pa.table([[[(key, 1)], [(key, 1), (other, 2), (key, 3)]]], schema)))
     assert not stored(table)
     assert post(tenant, parquet(pa.table([[[(key, 1)], [(key, 1), (other, 2)]]], schema)))["rows"] == 2
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_so_it_is_in_a_file_whose_footer_is_trusted(tenant: Tenant, is_nested: bool) -> None:
+    kind = pa.map_(pa.string(), pa.int64())
+    table = tenant.pyiceberg().create_table(
+        f"{NAMESPACE}.wide", pa.schema([("c", pa.list_(kind) if is_nested else kind)])
+    )
+
+    def file_with(*keys: str) -> bytes:
+        entries = [(key, 1) for key in keys]
+        row = pa.table([[[entries] if is_nested else entries]], schema_to_pyarrow(table.schema()))
+        return parquet(row, write_page_checksum=True)
+
+    native = NativeTable(tenant, "wide")
+    with pytest.raises(AssertionError, match=r"400.*has a key twice"):
+        native.call("POST", "files?trust-footer=true", data=file_with("a", "a"))
+    sound = file_with("a", "b")
+    native.call("POST", "files?trust-footer=true", data=sound)
+    assert stored(native.load()) == [sound]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a commit's files are not read")
+def test_so_it_is_in_a_file_that_an_engine_commits(tenant: Tenant) -> None:
+    schema = pa.schema([("c", pa.map_(pa.string(), pa.int64()))])
+    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", schema)
+
+    with pytest.raises(BadRequestError, match="has a key twice"):
+        table.append(pa.table([[[("a", 1), ("a", 2)]]], schema))
 
 
 @pytest.mark.parametrize("kind", [pa.float32(), pa.float64()], ids=str)
