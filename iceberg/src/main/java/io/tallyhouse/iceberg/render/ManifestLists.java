@@ -99,7 +99,8 @@ public final class ManifestLists {
             Series series = new Series(table, definition, name.edition());
             return cached(series, name.snapshotId())
                     .or(() -> openIfOf(series, name.snapshotId(), latest(series, name.snapshotId())))
-                    .flatMap(list -> list.tailManifest(path));
+                    .flatMap(list -> list.tailManifest(path))
+                    .or(() -> formerTailManifest(series, name.snapshotId(), path));
         });
     }
 
@@ -144,6 +145,19 @@ public final class ManifestLists {
 
     private ManifestList of(Series series, long snapshotId) {
         return cached(series, snapshotId).orElseGet(() -> find(series, snapshotId));
+    }
+
+    /** An engine may still have a list that it read before the upgrade. */
+    private Optional<FoundObject> formerTailManifest(Series series, long snapshotId, String path) {
+        return catalog.tables()
+                .latestRendering(series.table(), series.formerNoteName(), snapshotId)
+                .filter(note ->
+                        note.getSnapshotId() == snapshotId && note.getView().hasTailAfter())
+                .flatMap(note -> tails.formerManifest(
+                        series,
+                        histories.snapshot(series.table(), series.definition(), snapshotId),
+                        tails.read(series, note),
+                        path));
     }
 
     private void anchor(Series series, long snapshotId) {

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.ContentFile;
@@ -56,15 +58,20 @@ final class Rendition {
 
     /** @param then the snapshot's schema */
     Rendition(TableId table, TableLayout layout, Schema then) {
-        this(table, layout, then, false);
+        this(table, layout, then, false, ContentFiles::forManifests);
     }
 
-    private Rendition(TableId table, TableLayout layout, Schema then, boolean isWide) {
+    private Rendition(
+            TableId table,
+            TableLayout layout,
+            Schema then,
+            boolean isWide,
+            BiFunction<TableId, IntFunction<PartitionSpec>, ContentFiles> files) {
         this.table = table;
         this.isWide = isWide;
         this.layout = layout;
         this.then = then;
-        this.files = ContentFiles.forManifests(table, this::spec);
+        this.files = files.apply(table, this::spec);
         boolean differs = layout.specs().values().stream().anyMatch(this::isNarrowerThen)
                 || layout.measuredColumns().keySet().stream().anyMatch(this::wasFloat);
         this.mark = differs ? "-as" + then.schemaId() + (isWide ? "w" : "") : "";
@@ -72,7 +79,12 @@ final class Rendition {
 
     /** With partition values in the present types. Java's time travel fails on them, but no reader misses a row. */
     Rendition wide() {
-        return new Rendition(table, layout, then, true);
+        return new Rendition(table, layout, then, true, ContentFiles::forManifests);
+    }
+
+    /** As release 0.2.0 showed files, if it showed no statistics that mislead. Unknown column sizes were null. */
+    Rendition former() {
+        return new Rendition(table, layout, then, isWide, ContentFiles::new);
     }
 
     /** It tells whether the list's manifests keep to an earlier schema. */

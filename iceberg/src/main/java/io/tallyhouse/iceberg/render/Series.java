@@ -14,13 +14,22 @@ record Series(TableId table, Definition definition, int edition) {
         this(table, definition, Definitions.edition(definition));
     }
 
-    /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own too. */
     String noteName() {
-        long era = IdLine.of(definition).lastSkipped();
-        return ManifestLists.FIRST_NOTE_NAME + (era == 0 ? "" : "-" + era) + (edition == 0 ? "" : "." + edition);
+        return ManifestLists.FIRST_NOTE_NAME + noteSuffix();
+    }
+
+    /** That of release 0.2.0. */
+    String formerNoteName() {
+        return "list" + noteSuffix();
     }
 
     Key key(long snapshotId) {
         return new Key(TableEra.of(table, definition), edition, snapshotId);
+    }
+
+    /** Files that were rendered before a rebuild may be gone, so each era has renderings of its own too. */
+    private String noteSuffix() {
+        long era = IdLine.of(definition).lastSkipped();
+        return (era == 0 ? "" : "-" + era) + (edition == 0 ? "" : "." + edition);
     }
 }

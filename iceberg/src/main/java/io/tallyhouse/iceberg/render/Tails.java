@@ -45,6 +45,12 @@ record Tails(Tables tables, Layouts layouts) {
     /** Files that have come and gone since the base are read too. */
     private static final int MAX_ROWS_READ = 4 * MAX_FILES;
 
+    private record Unstored(ManifestFile written, FoundObject file) {
+        String path() {
+            return TablePaths.pathOfKey(file.object().key());
+        }
+    }
+
     /** The snapshot's tail, if it can have one on this base. */
     Optional<List<FileEntry>> find(Series series, Snapshot snapshot, Optional<ManifestList> base) {
         long files = snapshot.getTotals().getDataFiles()
@@ -119,31 +125,13 @@ record Tails(Tables tables, Layouts layouts) {
     }
 
     ManifestList render(Series series, ListedSnapshot snapshot, Optional<ManifestList> base, List<FileEntry> tail) {
-        TableLayout layout = layouts.asOf(
-                series.table(),
-                series.definition(),
-                snapshot.schemaId(),
-                tail.stream().map(FileEntry::getSpecId).collect(Collectors.toSet()));
-        Rendition rendition = new Rendition(series.table(), layout, layout.schema());
+        Rendition rendition = rendition(series, snapshot, tail);
         List<ManifestFile> manifests = new ArrayList<>();
         Map<String, FoundObject> unstored = new HashMap<>();
         byManifest(tail, snapshot.id()).forEach(entries -> {
-            InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
-            OpenManifest<?> open = OpenManifest.of(
-                    Shelf.of(entries.getFirst()),
-                    rendition,
-                    output,
-                    snapshot.shownId(),
-                    RepeatableAvro.WRITER_PROPERTIES);
-            entries.forEach(entry -> open.live(entry, snapshot.id()));
-            ManifestFile written = open.finish(snapshot.id());
-            FoundObject file = RepeatableAvro.finish(
-                    output,
-                    snapshot.timestampMs(),
-                    hash -> TablePaths.key(series.table(), PromisedNames.tail(snapshot.id(), series.edition(), hash)));
-            String path = TablePaths.pathOfKey(file.object().key());
-            manifests.add(CoreInternals.movedTo(written, TablePaths.uri(series.table(), path)));
-            unstored.put(path, file);
+            Unstored manifest = manifest(series, snapshot, rendition, entries);
+            manifests.add(CoreInternals.movedTo(manifest.written(), TablePaths.uri(series.table(), manifest.path())));
+            unstored.put(manifest.path(), manifest.file());
         });
         base.ifPresent(list -> manifests.addAll(list.manifests()));
         List<ManifestFile> listed = AdditionsFirst.sorted(manifests, snapshot.id());
@@ -152,6 +140,42 @@ record Tails(Tables tables, Layouts layouts) {
                 list(series, snapshot, listed),
                 listed,
                 new ManifestList.Tail(base, tail.size(), bytes(tail), unstored));
+    }
+
+    /**
+     * A manifest of a tail that release 0.2.0 listed, with one for each shelf. The path has a hash of its bytes, so one that
+     * would mislead an engine, by its statistics or by a null partition among others, is not found.
+     */
+    Optional<FoundObject> formerManifest(Series series, ListedSnapshot snapshot, List<FileEntry> tail, String path) {
+        Rendition rendition = rendition(series, snapshot, tail).former();
+        return tail.stream().collect(Collectors.groupingBy(Shelf::of)).values().stream()
+                .map(entries -> manifest(series, snapshot, rendition, entries))
+                .filter(manifest -> manifest.path().equals(path))
+                .map(Unstored::file)
+                .findFirst();
+    }
+
+    private Rendition rendition(Series series, ListedSnapshot snapshot, List<FileEntry> tail) {
+        TableLayout layout = layouts.asOf(
+                series.table(),
+                series.definition(),
+                snapshot.schemaId(),
+                tail.stream().map(FileEntry::getSpecId).collect(Collectors.toSet()));
+        return new Rendition(series.table(), layout, layout.schema());
+    }
+
+    private static Unstored manifest(
+            Series series, ListedSnapshot snapshot, Rendition rendition, List<FileEntry> entries) {
+        InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
+        OpenManifest<?> open = OpenManifest.of(
+                Shelf.of(entries.getFirst()), rendition, output, snapshot.shownId(), RepeatableAvro.WRITER_PROPERTIES);
+        entries.forEach(entry -> open.live(entry, snapshot.id()));
+        ManifestFile written = open.finish(snapshot.id());
+        FoundObject file = RepeatableAvro.finish(
+                output,
+                snapshot.timestampMs(),
+                hash -> TablePaths.key(series.table(), PromisedNames.tail(snapshot.id(), series.edition(), hash)));
+        return new Unstored(written, file);
     }
 
     private static Collection<List<FileEntry>> byManifest(List<FileEntry> tail, long snapshotId) {
