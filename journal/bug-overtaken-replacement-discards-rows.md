@@ -48,8 +48,15 @@ a proxy that adds a prefix would then silently turn the check off. `EmptyReplace
 A replacement that follows an abandoned one, or a `viewExists` and a load, gets one needless 409 if rows have changed since. A client that keeps cookies, and replaces a table without asking for the view first, is refused for up to an hour
 if it has asked for a view that took that table's first slot. We know of no such client.
 
-One case is still open. If a replacement of the table has been answered, and the client asks for the view again while an earlier one still runs or retries, the earlier one is checked against the newer load. Its requests are
-those of an honest second attempt. `EmptyReplacementIT#isRefusedThoughItsClientEndedASecondAndBeganAThird` shows it, and is expected to fail.
+A client could also lose the check with three replacements of one table. While the first ran, a second landed and ended the slot, and the third cleared the first one's load.
+Now a slot is marked as shared when a replacement begins in it after another has loaded the table, and a replacement that lands does not end a shared slot. Only a refusal does.
+`EmptyReplacementIT#isRefusedThoughItsClientEndedASecondAndBeganAThird` and `#andThoughSeveralOthersLandedMeanwhile` failed before this change.
+The one needless 409 after an abandoned replacement can now come later, after others have landed. Nine replacements in a row in Spark, with and without a query, got none.
+
+One case is still open. If a replacement of the table has been refused, and the client begins another while an earlier one still runs or retries, the earlier one is checked against the newer load.
+`EmptyReplacementIT#andThoughASecondWasRefusedAndItsClientBeganAThird` shows it, and is expected to fail. No cookie can mend it: its requests are those of a client that abandoned the first and runs the refused one again,
+which must land, as `#isRefusedThoughItsCookieIsLost` requires. Counting refusals does not tell them apart either, since the client sends each refused commit several times.
+By reading, the mark is also missed if the second begins before the first one's load is answered, and overwritten by the answer to a commit that was sent before it. Only the token for each load would end all of these.
 
 `EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 3 KB of cookies.
 

@@ -105,6 +105,10 @@ public final class Response {
         return this;
     }
 
+    public boolean isFailure() {
+        return message.status().code() >= HttpResponseStatus.BAD_REQUEST.code();
+    }
+
     String cause() {
         return cause;
     }

@@ -33,6 +33,9 @@ public final class ReplacementCookie {
 
     private static final String ENDED = ".ended";
 
+    /** The slot is open, and a replacement began in it while an earlier one had loaded the table and not ended. */
+    private static final String SHARED = ".shared";
+
     private final Map<String, String> cookies = new HashMap<>();
     private final String table;
     private final int firstSlot;
@@ -51,15 +54,15 @@ public final class ReplacementCookie {
         String slot = ownSlot()
                 .or(() -> findSlot(value -> value.isEmpty() || value.endsWith(ENDED)))
                 .orElse(PREFIX + firstSlot);
-        if (isOpen(slot)) {
-            oldestLoad().ifPresent(id -> set(noSuchView, slot + "." + id, table, LIFE_SECONDS));
-        } else {
+        Optional<Long> running = oldestLoad().filter(_ -> isOpen(slot));
+        running.ifPresent(id -> set(noSuchView, slot + "." + id, table, LIFE_SECONDS));
+        if (!isOpen(slot)) {
             List<String> outdated = cookies.keySet().stream()
                     .filter(name -> name.startsWith(slot + ".") || isOwnLoad(name))
                     .toList();
             outdated.forEach(name -> set(noSuchView, name, "", 0));
         }
-        return set(noSuchView, slot, table, LIFE_SECONDS);
+        return set(noSuchView, slot, running.isPresent() ? table + SHARED : table, LIFE_SECONDS);
     }
 
     /** A noted snapshot that is newer than this one was of an earlier table with the name. */
@@ -71,9 +74,13 @@ public final class ReplacementCookie {
                 .orElse(load);
     }
 
-    /** The loads stay, since the client sends a refused commit again, and may have another under way. */
+    /**
+     * The loads stay, since the client sends a refused commit again, and may have another under way. Only a refusal ends a
+     * shared slot: the replacement that lands leaves the other running, and an abandoned one must not refuse all that follow.
+     */
     Response noteEnd(Response answer) {
         return ownSlot()
+                .filter(slot -> !isShared(slot) || answer.isFailure())
                 .map(slot -> set(answer, slot, table + ENDED, LIFE_SECONDS))
                 .orElse(answer);
     }
@@ -97,7 +104,11 @@ public final class ReplacementCookie {
     }
 
     private boolean isOpen(String slot) {
-        return table.equals(cookies.get(slot));
+        return table.equals(cookies.get(slot)) || isShared(slot);
+    }
+
+    private boolean isShared(String slot) {
+        return (table + SHARED).equals(cookies.get(slot));
     }
 
     private Optional<String> ownSlot() {

@@ -125,7 +125,6 @@ class EmptyReplacementIT {
         assertThat(Events.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
     }
 
-    /** Once the second has ended, the third looks like the start of a fresh attempt. */
     @Test
     void isRefusedThoughItsClientEndedASecondAndBeganAThird() {
         table.append(Events.rows(1));
@@ -134,9 +133,53 @@ class EmptyReplacementIT {
         table.append(Events.rows(2));
         replacement();
 
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Events.readIds(table)).containsExactly(2L);
+        replacement().commitTransaction();
+        assertThat(Events.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void andThoughSeveralOthersLandedMeanwhile() {
+        table.append(Events.rows(1));
+        Transaction overtaken = replacement();
+        for (int id = 2; id < 5; id++) {
+            Transaction withRows = replacement();
+            withRows.newAppend()
+                    .appendFile(StockClient.write(withRows.table(), id))
+                    .commit();
+            withRows.commitTransaction();
+        }
+        replacement();
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Events.readIds(table)).containsExactly(4L);
+    }
+
+    /** These are also the requests of a client that abandons the first, and runs the refused one again. */
+    @Test
+    void andThoughASecondWasRefusedAndItsClientBeganAThird() {
+        table.append(Events.rows(1));
+        Transaction overtaken = replacement();
+        Transaction second = replacement();
+        table.append(Events.rows(2));
+        assertThatThrownBy(second::commitTransaction).isInstanceOf(CommitFailedException.class);
+        replacement();
+
         KnownBug.stillFails(
                 "to raise a throwable",
                 () -> assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class));
+    }
+
+    @Test
+    void landsEachTimeThoughItsClientAsksForAViewFirst() {
+        for (int id = 0; id < 3; id++) {
+            table.append(Events.rows(id));
+            catalog.viewExists(table.name());
+
+            replacement().commitTransaction();
+            assertThat(Events.readIds(table)).isEmpty();
+        }
     }
 
     @Test
