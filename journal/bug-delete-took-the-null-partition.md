@@ -19,12 +19,18 @@ NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so 
 **What is still open.** The commit does not carry its condition, so the server cannot tell these from a delete that asked for the nulls:
 
 - `a <> 7` removes the null partition of `a`, whatever the manifests are. Iceberg skips no manifest that has a null for that test.
-- `a < 5 OR b = 1` opens a manifest for the sake of `b`, and then removes all its files whose `a` is null. A manifest for each such partition would end this,
-  but a table with one null field would then have as many manifests as partitions, and each commit's rendering names them all.
+- `a < 5 OR b = 1` opens a manifest for the sake of `b`, and then removes all its files whose `a` is null. We took a manifest for each such partition to be the remedy, at the price of
+  as many manifests as partitions. It is none, so we did not build it: in Spark, `a < 5 OR id = 3` removed the null partitions too, though `id` is no partition column.
+  Such a condition rules out no manifest, however few files it has, and the removal then judges each file by its partition.
 - By reading, a manifest that is shown with no ranges is always opened. That is one with identity partitions of UUIDs on both sides of the sign bit, or one of a snapshot from before a `float` partition was widened.
 - A second tester found that it needs no partitions. Spark turns `flag = false` into an inequality too, and Iceberg takes every row of a file to be unequal to a constant that is outside the file's bounds, nulls included.
 
 `AND a IS NOT NULL` avoids each of them.
+
+**A setting of Spark's that avoids them all.** Spark drops whole files only by its optimizer's rule `OptimizeMetadataOnlyDeleteFromTable`. The manual's settings for Spark now exclude it.
+We ran ten conditions in Spark 4.1, on tables with and without partitions. With the rule, 12 of those 20 deletes lost rows, and without it none did.
+With `write.delete.mode=merge-on-read`, 2 of 20 still did: `a <> 7 OR b = 1` and `NOT (a = 7 AND b = 2)` on partition columns, which [Spark's scan misjudges](bug-spark-select-misjudges-partitions.md).
+The price is that a delete of whole partitions reads their files, which we did not time. The server cannot set this for a session, so the bug stays open for a Spark that lacks the line.
 
 **Why the server cannot fix the inequality.** We ran Spark 4.1 on tables with and without partitions, and read `SparkTable` in Iceberg 1.12.
 
@@ -44,3 +50,4 @@ The fix belongs in `SparkV2Filters`, which adds a test for null to `NOT IN` but 
 
 **Tests.** `SparkIT#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
 `SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` is expected to fail, and shows the first two open cases. So is `#andTheNullsOfAFileWhoseOtherRowsAllMatch`, which shows the last.
+`#withTheManualsSettingEachOfThemKeepsTheNulls` covers the setting.

@@ -29,6 +29,9 @@ class SparkIT extends BatchEngineContract<Spark> {
     private static final String REWRITE =
             "CALL system.rewrite_data_files(table => 'app.%s', options => map('rewrite-all', 'true'))";
 
+    private static final String DELETE_BY_METADATA =
+            "org.apache.spark.sql.execution.datasources.v2.OptimizeMetadataOnlyDeleteFromTable";
+
     @Override
     Spark start() throws IOException {
         return new Spark(lake);
@@ -245,7 +248,7 @@ class SparkIT extends BatchEngineContract<Spark> {
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
-            value = {"unequal; a <> 7", "either; a < 5 OR b = 1"})
+            value = {"unequal; a <> 7", "either; a < 5 OR b = 1", "or_a_column; a < 5 OR id = 3"})
     void aDeleteByAnyConditionKeepsTheNullPartition(String name, String condition) {
         engine.sql("CREATE TABLE %s (id INT, a INT, b INT) PARTITIONED BY (a, b)", name);
         engine.sql("INSERT INTO %s VALUES (3, 7, 2)", name);
@@ -274,6 +277,23 @@ class SparkIT extends BatchEngineContract<Spark> {
                 () -> assertThat(engine.sql("SELECT id FROM %s", name))
                         .as("the row of nulls")
                         .contains("1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"by_rows_of_partitions, 'PARTITIONED BY (a, b, flag)'", "by_rows_of_files, ''"})
+    void withTheManualsSettingEachOfThemKeepsTheNulls(String name, String partitioning) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, b INT, flag BOOLEAN) %s", name, partitioning);
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 2, NULL)", name);
+        engine.sql("SET spark.sql.optimizer.excludedRules=%s", DELETE_BY_METADATA);
+        try {
+            for (String condition : List.of("a <> 7", "NOT flag", "a < 5 OR b = 1", "a < 5 OR id = 3")) {
+                engine.sql("INSERT INTO %s VALUES (2, 3, 2, false)", name);
+                engine.sql("DELETE FROM %s WHERE %s", name, condition);
+                assertThat(engine.sql("SELECT id FROM %s", name)).as(condition).containsExactly("1");
+            }
+        } finally {
+            engine.sql("RESET spark.sql.optimizer.excludedRules");
+        }
     }
 
     @ParameterizedTest
