@@ -2,6 +2,8 @@ package io.tallyhouse.data.parquet;
 
 import com.google.common.base.Ascii;
 import io.tallyhouse.data.columns.BoundedThrift;
+import io.tallyhouse.data.parquet.FooterHints.Levels;
+import io.tallyhouse.data.parquet.FooterHints.PageKind;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.io.ByteArrayOutputStream;
@@ -17,9 +19,9 @@ import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -209,14 +211,15 @@ public final class PostedFooter {
             throw Failure.TOO_LARGE.because("a file has at most %d rows".formatted(Integer.MAX_VALUE));
         }
         Iterator<SchemaElement> nodes = metadata.schema.iterator();
-        checkChildren(nodes.next(), nodes, new ArrayList<>(), false);
+        checkChildren(nodes.next(), nodes, new ArrayList<>(), Levels.ROOT);
         require(!nodes.hasNext(), "its schema has columns outside the root");
         for (RowGroup group : groups) {
             require(group.columns.size() == leaves.size(), "a row group has other columns than the schema");
+            isUnambiguous &= FooterHints.placeInFile(group, pagesEnd);
         }
     }
 
-    private void checkChildren(SchemaElement parent, Iterator<SchemaElement> nodes, List<String> path, boolean inList)
+    private void checkChildren(SchemaElement parent, Iterator<SchemaElement> nodes, List<String> path, Levels outer)
             throws TException {
         require(parent.num_children > 0 && !parent.isSetType(), "its schema has a group with no columns");
         require(path.size() < MAX_DEPTH, "its columns are nested too deep");
@@ -227,20 +230,20 @@ public final class PostedFooter {
                 throw refusal("the file has two columns named '%s'".formatted(node.name));
             }
             path.add(node.name);
-            boolean repeats = inList || node.repetition_type == FieldRepetitionType.REPEATED;
+            Levels levels = outer.below(node);
             if (node.isSetType() && node.num_children == 0) {
                 for (RowGroup group : groups) {
-                    checkChunk(group, node, path, repeats);
+                    checkChunk(group, node, path, levels);
                 }
                 leaves.add(node);
             } else {
-                checkChildren(node, nodes, path, repeats);
+                checkChildren(node, nodes, path, levels);
             }
             path.removeLast();
         }
     }
 
-    private void checkChunk(RowGroup group, SchemaElement leaf, List<String> path, boolean repeats) throws TException {
+    private void checkChunk(RowGroup group, SchemaElement leaf, List<String> path, Levels levels) throws TException {
         ColumnChunk place = group.columns.get(leaves.size());
         ColumnMetaData chunk = place.meta_data;
         require(!place.isSetFile_path() || place.file_path.isEmpty(), "its pages are in another file");
@@ -248,8 +251,12 @@ public final class PostedFooter {
                 chunk.type == leaf.type && chunk.path_in_schema.equals(path),
                 "a row group has other columns than the schema");
         require(
-                repeats ? chunk.num_values >= group.num_rows : chunk.num_values == group.num_rows,
+                levels.repetition() > 0 ? chunk.num_values >= group.num_rows : chunk.num_values == group.num_rows,
                 "a column's count of values does not fit the count of rows");
+        // Pages that are decoded by the wrong levels can give other values, so a rewrite would not mend this.
+        require(
+                !chunk.isSetSize_statistics() || levels.fit(chunk.size_statistics),
+                "a column counts other levels than its schema has");
         long start = StoredFile.start(chunk);
         long bytes = chunk.total_compressed_size;
         require(start >= MAGIC_BYTES && bytes > 0 && bytes <= pagesEnd - start, "a column lies outside the file");
@@ -269,6 +276,7 @@ public final class PostedFooter {
     private long countValues(ByteBuffer pages, ColumnMetaData chunk) throws TException {
         long unpackedBytes = pages.remaining();
         long count = 0;
+        Set<PageKind> kinds = new HashSet<>();
         while (pages.hasRemaining()) {
             PageHeader page = new PageHeader();
             decode(pages, page);
@@ -287,13 +295,12 @@ public final class PostedFooter {
             int inPage = values(page);
             require(inPage >= 0, "a page's count of values is negative");
             count += inPage;
-            hasPlainValues &= switch (page.type) {
-                case DATA_PAGE -> PLAIN_VALUES.contains(page.data_page_header.encoding);
-                case DATA_PAGE_V2 -> PLAIN_VALUES.contains(page.data_page_header_v2.encoding);
-                case DICTIONARY_PAGE -> true;
-                case INDEX_PAGE -> false;
-            };
+            kinds.add(PageKind.of(page));
         }
+        hasPlainValues &= kinds.stream()
+                .allMatch(kind -> kind.type() == PageType.DICTIONARY_PAGE
+                        || (kind.type() == PageType.DATA_PAGE && PLAIN_VALUES.contains(kind.encoding())));
+        isUnambiguous &= FooterHints.listEncodingsOf(kinds, chunk);
         // Parquet's Java library forgives a page that unpacks to less than it says.
         isUnambiguous &= unpackedBytes == chunk.total_uncompressed_size;
         return count;

@@ -36,7 +36,12 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SizeStatistics;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
@@ -111,6 +116,53 @@ class PostedFooterTest {
         assertThat(described.lowerBounds()).containsOnlyKeys(1, 4, 5, 6);
         assertThat(described.upperBounds()).containsOnlyKeys(1, 4, 5, 6);
         assertThat(described.nullValueCounts()).containsOnlyKeys(1, 3, 4, 5, 6);
+    }
+
+    @Test
+    void aRowGroupThatASplitCouldMissNeedsARewrite() throws IOException {
+        List<Consumer<RowGroup>> faults = List.of(
+                group -> group.total_compressed_size += 1 << 20,
+                group -> group.total_compressed_size = -group.total_compressed_size,
+                group -> group.file_offset += 1 << 20,
+                group -> {
+                    ColumnMetaData first = group.columns.getFirst().meta_data;
+                    first.setData_page_offset(StoredFile.start(first)).setDictionary_page_offset(-(1 << 20));
+                });
+        for (Consumer<RowGroup> fault : faults) {
+            assertThat(describe(withFooter(footer -> fault.accept(footer.row_groups.getLast())), BY_THOUSAND))
+                    .isEmpty();
+        }
+        byte[] withoutEither = withFooter(footer -> {
+            footer.row_groups.getLast().unsetTotal_compressed_size();
+            footer.row_groups.getLast().unsetFile_offset();
+        });
+        assertThat(describe(withoutEither, BY_THOUSAND)).isPresent();
+    }
+
+    @Test
+    void soDoesAColumnWhoseListedEncodingsAreNotThoseOfItsPages() throws IOException {
+        List<Consumer<ColumnMetaData>> faults = List.of(
+                chunk -> chunk.encoding_stats.getLast().setPage_type(PageType.INDEX_PAGE),
+                chunk -> chunk.encoding_stats.getLast().setEncoding(Encoding.RLE),
+                chunk -> chunk.setEncodings(List.of(Encoding.RLE)));
+        for (Consumer<ColumnMetaData> fault : faults) {
+            assertThat(describe(withFooter(footer -> fault.accept(firstChunk(footer))), BY_THOUSAND))
+                    .isEmpty();
+        }
+        assertThat(describe(withFooter(footer -> firstChunk(footer).unsetEncoding_stats()), BY_THOUSAND))
+                .isPresent();
+    }
+
+    @Test
+    void aColumnThatCountsOtherLevelsThanItsSchemaHasIsRefused() throws IOException {
+        SizeStatistics ofRequired = new SizeStatistics().setDefinition_level_histogram(List.of(1L));
+        SizeStatistics ofOptional = new SizeStatistics().setDefinition_level_histogram(List.of(0L, 1L));
+        SizeStatistics ofRepeated = new SizeStatistics().setRepetition_level_histogram(List.of(1L, 0L));
+
+        assertThat(describe(withFooter(footer -> firstChunk(footer).setSize_statistics(ofRequired)), BY_THOUSAND))
+                .isPresent();
+        assertRefused(withFooter(footer -> firstChunk(footer).setSize_statistics(ofOptional)));
+        assertRefused(withFooter(footer -> firstChunk(footer).setSize_statistics(ofRepeated)));
     }
 
     @Test
@@ -196,6 +248,10 @@ class PostedFooterTest {
     /** Of the last row group. */
     private static Statistics statistics(FileMetaData footer, int column) {
         return footer.row_groups.getLast().columns.get(column).meta_data.statistics;
+    }
+
+    private static ColumnMetaData firstChunk(FileMetaData footer) {
+        return footer.row_groups.getFirst().columns.getFirst().meta_data;
     }
 
     private int footerStart() {
