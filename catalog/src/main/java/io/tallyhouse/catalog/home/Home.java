@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Everything that the home shards keep, from any node. Each shard must run a {@link HomeMachine}. */
@@ -40,7 +41,8 @@ public final class Home implements AutoCloseable {
             IntToLongFunction maxTables,
             Settings settings,
             RandomGenerator random,
-            Consumer<Duration> pause) {
+            Consumer<Duration> pause,
+            LongSupplier nanoTime) {
         requestKeyLifetime = settings.get(TableSettings.REQUEST_KEY);
         HomeShards shards = new HomeShards(groups, requestKeyLifetime, random);
         Settler settler = new Settler(shards, lifecycle, pause);
@@ -54,7 +56,7 @@ public final class Home implements AutoCloseable {
         names = new HomeNames(
                 settler,
                 shardCount::knownShards,
-                new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES)),
+                new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES), new ShardEras(lifecycle, nanoTime)),
                 maxTables);
         sweeper = new Sweeper(shards, settler, chores);
         review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::allShards, doubts);
@@ -75,7 +77,8 @@ public final class Home implements AutoCloseable {
                 maxTables,
                 settings,
                 new SecureRandom(),
-                wait -> LockSupport.parkNanos(wait.toNanos()));
+                wait -> LockSupport.parkNanos(wait.toNanos()),
+                System::nanoTime);
         long intervalMs = SWEEP_INTERVAL.toMillis();
         home.timer.scheduleWithFixedDelay(home.sweeper::sweep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         home.timer.scheduleWithFixedDelay(home.review::runIfWanted, intervalMs, intervalMs, TimeUnit.MILLISECONDS);

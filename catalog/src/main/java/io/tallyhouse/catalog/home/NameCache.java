@@ -12,18 +12,25 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Which table last had each name. It is only a guess: the table's shard checks the name on every call. */
+/**
+ * Which table last had each name. It is only a guess: the table's shard checks the name on every call. A rebuild can
+ * make that shard forget a drop or a rename, so no guess outlives one.
+ */
 final class NameCache {
     private static final int ENTRY_OVERHEAD_BYTES = 320;
 
     private record Key(int tenant, Kind kind, TableName name) {}
 
-    private final Cache<Key, TableId> tables;
+    private record Guess(TableId table, long shardEra) {}
 
-    NameCache(long maxBytes) {
+    private final Cache<Key, Guess> tables;
+    private final ShardEras eras;
+
+    NameCache(long maxBytes, ShardEras eras) {
+        this.eras = eras;
         tables = Caffeine.newBuilder()
                 .maximumWeight(maxBytes)
-                .weigher((Key key, TableId table) ->
+                .weigher((Key key, Guess guess) ->
                         ENTRY_OVERHEAD_BYTES + 2 * key.name().getSerializedSize())
                 .build();
     }
@@ -31,16 +38,16 @@ final class NameCache {
     <T> T onTable(
             Tenant tenant, Kind kind, TableName name, Supplier<Optional<TableId>> find, Function<TableRef, T> call) {
         Key key = new Key(tenant.id(), kind, name);
-        TableId guess = tables.getIfPresent(key);
-        if (guess != null) {
+        Guess guess = tables.getIfPresent(key);
+        if (guess != null && guess.shardEra() == eras.of(guess.table())) {
             try {
-                return call.apply(new TableRef(guess, name, true));
+                return call.apply(new TableRef(guess.table(), name, true));
             } catch (RequestException refusal) {
                 forgetOrThrow(key, refusal);
             }
         }
         TableId table = find.get().orElseThrow(() -> kind.missing(name));
-        tables.put(key, table);
+        tables.put(key, new Guess(table, eras.of(table)));
         try {
             return call.apply(new TableRef(table, name, true));
         } catch (RequestException refusal) {

@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.table.TableLifecycle.Naming;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,6 +35,12 @@ record NameChanges(HomeShards shards, TableLifecycle lifecycle, Settler settler)
             Step step = plan.apply(rehearsed.getTable());
             Naming before = lifecycle.naming(step.table());
             NameChange.Builder change = reservation.getReserveBuilder();
+            if (change.hasFrom() && !before.name().equals(Optional.of(change.getFrom()))) {
+                // Another change got in first, or a rebuild left the home with a name that the table does not have.
+                changingNothing(() -> new NameRepairs(shards, lifecycle, settler)
+                        .releaseIfStray(tenant, change.getIsView(), change.getFrom(), rehearsed.getTable()));
+                continue;
+            }
             change.setTable(TableHandle.newBuilder()
                             .setShard(step.table().shard())
                             .setSerial(step.table().serial()))

@@ -115,7 +115,8 @@ record NameRepairs(HomeShards shards, TableLifecycle lifecycle, Settler settler)
                 NameRules.dotted(change.getTo()));
     }
 
-    private Optional<TableName> releaseIfStray(Tenant tenant, boolean view, TableName name, TableHandle handle) {
+    /** Frees the name if its table has another or none. */
+    Optional<TableName> releaseIfStray(Tenant tenant, boolean view, TableName name, TableHandle handle) {
         Naming naming = lifecycle.naming(Settler.table(tenant.id(), handle));
         if (naming.name().equals(Optional.of(name))) {
             return Optional.empty();

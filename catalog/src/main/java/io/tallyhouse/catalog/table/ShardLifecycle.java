@@ -96,6 +96,7 @@ record ShardLifecycle(ShardClient shards) implements TableLifecycle {
                 head.hasName() ? Optional.of(head.getName()) : Optional.empty(),
                 head.getNameVersion(),
                 head.getIsView(),
-                reply.getTimeMs());
+                reply.getTimeMs(),
+                reply.getIdFloor());
     }
 }

@@ -15,8 +15,9 @@ public interface TableLifecycle {
     /**
      * @param name empty if the table is absent, staged or dropped
      * @param version zero if it is absent or staged; each naming, rename and drop adds one
+     * @param shardEra differs after each rebuild of the table's shard
      */
-    record Naming(Optional<TableName> name, long version, boolean view, long logTimeMs) {}
+    record Naming(Optional<TableName> name, long version, boolean view, long logTimeMs, long shardEra) {}
 
     record OtherRetention(long version, Retention retention) {}
 

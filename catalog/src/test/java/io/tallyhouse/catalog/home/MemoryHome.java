@@ -62,7 +62,14 @@ final class MemoryHome {
 
     Home node(ShardCount shardCount) {
         return new Home(
-                network, lifecycle, shardCount, _ -> Long.MAX_VALUE, Settings.DEFAULTS, new Random(1), groups::advance);
+                network,
+                lifecycle,
+                shardCount,
+                _ -> Long.MAX_VALUE,
+                Settings.DEFAULTS,
+                new Random(1),
+                groups::advance,
+                () -> Duration.ofMillis(groups.clock().millis()).toNanos());
     }
 
     static TableName name(String name) {

@@ -47,7 +47,9 @@ final class TableQueries {
 
     static TableReply.Builder naming(Target target, LogPosition now, Rows rows) {
         TableRow stored = TableView.stored(target, rows);
-        TableReply.Builder reply = TableReply.newBuilder().setTimeMs(now.logTimeMs());
+        TableReply.Builder reply = TableReply.newBuilder()
+                .setTimeMs(now.logTimeMs())
+                .setIdFloor(Rebuilds.floor(Censuses.read(rows)).value());
         return stored == null ? reply : reply.setHead(stored.getHead());
     }
 

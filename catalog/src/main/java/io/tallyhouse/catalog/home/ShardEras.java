@@ -1,0 +1,36 @@
+package io.tallyhouse.catalog.home;
+
+import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.model.TableId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** Tells this node that a shard has been rebuilt, without a read for every request. */
+final class ShardEras {
+    /** Less than the time for which a shard is stopped before it can be rebuilt. */
+    private static final Duration MEMORY = Duration.ofSeconds(1);
+
+    private record Sighting(long era, long askedAtNanos) {}
+
+    private final Map<Integer, Sighting> byShard = new ConcurrentHashMap<>();
+    private final TableLifecycle lifecycle;
+    private final LongSupplier nanoTime;
+
+    ShardEras(TableLifecycle lifecycle, LongSupplier nanoTime) {
+        this.lifecycle = lifecycle;
+        this.nanoTime = nanoTime;
+    }
+
+    /** The era of the table's shard. */
+    long of(TableId table) {
+        long nowNanos = nanoTime.getAsLong();
+        Sighting last = byShard.get(table.shard());
+        if (last == null || nowNanos - last.askedAtNanos() >= MEMORY.toNanos()) {
+            last = new Sighting(lifecycle.naming(table).shardEra(), nowNanos);
+            byShard.put(table.shard(), last);
+        }
+        return last.era();
+    }
+}
