@@ -2,7 +2,9 @@ package io.tallyhouse.data.columns;
 
 import com.google.common.base.Strings;
 import java.util.Optional;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -52,6 +54,24 @@ public final class DeclaredTypes {
             }
         }
         return part;
+    }
+
+    /** A schema's field, with what the comments of the lists and maps around it declare for it. */
+    public static NestedField find(Schema schema, int id) {
+        NestedField field = schema.findField(id);
+        return listOrMapAround(schema, id)
+                .map(whole -> part(find(schema, whole), field))
+                .orElse(field);
+    }
+
+    /** The column or struct's field whose comment speaks for a field. */
+    public static NestedField holder(Schema schema, int id) {
+        return listOrMapAround(schema, id).map(whole -> holder(schema, whole)).orElseGet(() -> schema.findField(id));
+    }
+
+    private static Optional<Integer> listOrMapAround(Schema schema, int id) {
+        return Optional.ofNullable(TypeUtil.indexParents(schema.asStruct()).get(id))
+                .filter(parent -> !schema.findType(parent).isStructType());
     }
 
     private static NestedField declaring(NestedField part, String type) {

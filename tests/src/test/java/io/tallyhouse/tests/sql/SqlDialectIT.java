@@ -140,6 +140,30 @@ class SqlDialectIT extends SqlTest {
     }
 
     @Test
+    void aDeclaredTypeIsWidenedInsideListsAndMaps() {
+        run("""
+                CREATE TABLE t (l TIMESTAMP_S[], docs JSON[], k MAP(TIMESTAMP_S, STRUCT("a b" DECIMAL(9, 2))),
+                    m MAP(TIMESTAMP_S, TIMESTAMP_S[]), s STRUCT(l TIMESTAMP_S[])[])""");
+
+        List.of(
+                        "l.element TYPE TIMESTAMP",
+                        "docs.element TYPE JSON",
+                        "docs.element TYPE VARCHAR",
+                        "k.key TYPE TIMESTAMP",
+                        "m.value.element TYPE TIMESTAMP_MS",
+                        "s.element.l.element TYPE TIMESTAMP")
+                .forEach(change -> run("ALTER TABLE t ALTER " + change));
+        assertRefused(INVALID, "old values", "ALTER TABLE t ALTER m.value.element TYPE TIMESTAMP_S");
+        run("INSERT INTO t VALUES ([?], ['x'], map([?], [NULL]), map([?], [[?]]), [{l: [?]}])"
+                .replace("?", "TIMESTAMP '2027-01-05 00:00:00.1234'"));
+
+        assertRows("SELECT docs[1] FROM t", "x");
+        assertRows("""
+                SELECT concat_ws(' ', microsecond(l[1]), microsecond(map_keys(k)[1]), microsecond(map_keys(m)[1]),
+                    microsecond(map_values(m)[1][1]), microsecond(s[1].l[1])) FROM t""", "123400 123400 0 123000 123400");
+    }
+
+    @Test
     void aColumnIsNotChangedToATypeThatIsStoredAsAWiderOne() {
         run("CREATE TABLE t (i INTEGER, words VARCHAR, d DECIMAL(9, 0))");
 

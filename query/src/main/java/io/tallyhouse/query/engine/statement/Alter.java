@@ -156,7 +156,8 @@ final class Alter {
             Name column, Types.NestedField wider, String described, UpdateSchema update, Schema schema) {
         String path = column.pathIn(schema);
         update.updateColumn(path, wider.type().asPrimitiveType());
-        Optional<String> from = DeclaredTypes.of(schema.findField(path));
+        int id = schema.findField(path).fieldId();
+        Optional<String> from = DeclaredTypes.of(DeclaredTypes.find(schema, id));
         Optional<String> to = DeclaredTypes.of(wider);
         boolean keepsEveryValue = to.isEmpty()
                 || to.equals(from)
@@ -167,7 +168,8 @@ final class Alter {
                             .formatted(column, described));
         }
         if (from.isPresent()) {
-            update.updateColumnDoc(path, wider.doc());
+            Types.NestedField holder = DeclaredTypes.holder(schema, id);
+            update.updateColumnDoc(schema.findColumnName(holder.fieldId()), SqlTypes.commentAfter(holder, id, wider));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Translates between a table's types and DuckDB's. */
 public final class SqlTypes {
@@ -46,6 +47,19 @@ public final class SqlTypes {
                 && name(former.type()).equals(type)
                 && !declaredName(former).equals(type);
         return lostIt ? former.asOptional() : column;
+    }
+
+    /** The comment that a field needs once it, or the part of it with this id, has another's type. */
+    public static @Nullable String commentAfter(Types.NestedField field, int id, Types.NestedField other) {
+        return new SqlTypes().field(field.name(), nameAfter(field, id, other)).doc();
+    }
+
+    private static String nameAfter(Types.NestedField field, int id, Types.NestedField other) {
+        if (field.fieldId() == id) {
+            return declaredName(other);
+        }
+        return DeclaredTypes.of(field)
+                .orElseGet(() -> name(field.type(), part -> nameAfter(DeclaredTypes.part(field, part), id, other)));
     }
 
     private static String declaredName(Types.NestedField field) {
