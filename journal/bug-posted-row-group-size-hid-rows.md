@@ -13,7 +13,8 @@ It is refused if a histogram has other levels than the schema, since the schema 
 
 **Cost.** A small set for each column chunk, which was not timed. Files that were kept earlier are not examined again.
 
-**What is still open.** In a file without histograms, nothing contradicts a flipped repetition, so it can still land. This has no test.
+**What is still open.** In a file without histograms, nothing contradicts a flipped repetition, so it can still land with other values. `test_damaged_footers.py` shows that as an expected failure.
+A fix would check that each page's bytes are used up. We did not try it, since compaction shares the decoder and some writers pad their pages.
 
 **Tests.** `PostedFooterTest#aRowGroupThatASplitCouldMissNeedsARewrite`, `#soDoesAColumnWhoseListedEncodingsAreNotThoseOfItsPages` and `#aColumnThatCountsOtherLevelsThanItsSchemaHasIsRefused` failed before the fix.
-We ran the tester's cases again with Spark and PyIceberg.
+We ran the tester's cases again with Spark and PyIceberg. None of 104 sound files was refused, which pyarrow and DuckDB wrote with nested columns and various settings.
