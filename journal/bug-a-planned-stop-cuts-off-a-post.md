@@ -1,4 +1,4 @@
-# A planned stop cuts off a post that the node has begun (open)
+# A planned stop cuts off a post that the node has begun (partly fixed)
 
 **Found by** an independent tester (a model), on the core, at `e174514a`.
 
@@ -7,12 +7,15 @@ A post of one event whose body was still arriving lost it at once. Without the s
 
 **Cause.** `Answers.drain` waits for 2 s, and counts only requests whose bodies are complete.
 
+**Fix.** A stopping node first waits up to 5 s for the bodies that are arriving. Each such request then gets 429, which says that nothing was changed. The runbook states both limits.
+
 **Considered, and not built.**
 
-- A longer wait. The whole stop has 20 s, in which the shards must also be handed over, and under torture's load one stop already took 11 s. A rewrite may take 30 s, so no wait that fits would keep the promise.
-- Refusing the bodies that are still arriving with 429. The close that follows can reset the connection before a client that is still sending reads the reply, so it helps only some clients.
-- Counting those bodies in the 2 s. It is the most promising for small posts, and is left to try.
+- A longer wait for running requests. The whole stop has 20 s, in which the shards must also be handed over, and under torture's load one stop already took 11 s. A rewrite may take 30 s, so no wait that fits would keep the promise.
+- Refusing the arriving bodies at once. The close that follows can reset the connection before a client that is still sending reads the reply.
 
-The runbook now states the limit. That is no fix.
+**Still open.** A request that runs for over 2 s more, or a body that takes over 5 s more, loses its connection.
 
-**Test.** `ConnectionTest#aStoppingNodeAnswersARequestThatItHasBegun` is an expected failure. It shows the arriving body; the slow rewrite has no test of its own.
+**Cost.** A stop takes up to 5 s longer while bodies arrive, and each request changes one more counter twice. Neither was timed.
+
+**Tests.** `ConnectionTest#aStoppingNodeAnswersARequestWhoseBodyIsStillArriving` failed before the fix. `#andOneThatRunsForLong` is an expected failure.

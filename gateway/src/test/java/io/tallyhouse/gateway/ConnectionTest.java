@@ -6,12 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,7 @@ class ConnectionTest {
 
     private final AtomicInteger itemsWritten = new AtomicInteger();
     private final CompletableFuture<Void> gate = new CompletableFuture<>();
+    private final CompletableFuture<Void> waitBegan = new CompletableFuture<>();
     private final RouteSet probes = routes -> {
         routes.tenant(POST, "/echo", request -> Response.of(200, "text/plain", request.body()));
         routes.tenant(POST, "/long-reply", _ -> Response.of(200, "text/plain", new byte[LONG_REPLY_BYTES]));
@@ -52,6 +55,7 @@ class ConnectionTest {
             throw new IllegalStateException("an internal detail");
         });
         routes.tenant(POST, "/wait", _ -> {
+            waitBegan.complete(null);
             gate.join();
             return Response.noContent();
         });
@@ -244,20 +248,35 @@ class ConnectionTest {
     }
 
     @Test
-    void aStoppingNodeAnswersARequestThatItHasBegun() throws IOException {
-        try (Socket slow = open(head("/echo", acme, "Expect: 100-continue\r\nContent-Length: 10"))) {
+    void aStoppingNodeAnswersARequestWhoseBodyIsStillArriving() throws IOException {
+        try (Socket slow = open(head("/echo", acme, "Expect: 100-continue\r\nContent-Length: 4"))) {
             String consent = "HTTP/1.1 100 Continue\r\n\r\n";
             assertThat(slow.getInputStream().readNBytes(consent.length()))
                     .asString(UTF_8)
                     .isEqualTo(consent);
+
+            CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close, Thread::startVirtualThread);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+            slow.getOutputStream().write("late".getBytes(UTF_8));
+            String reply = new String(slow.getInputStream().readAllBytes(), UTF_8);
+            stop.join();
+            start(Map.of());
+
+            assertThat(statuses(reply)).singleElement().isIn(200, 429);
+        }
+    }
+
+    @Test
+    void andOneThatRunsForLong() throws IOException {
+        try (Socket slow = open(post("/wait", acme, ""))) {
+            waitBegan.join();
 
             gateway.close();
             start(Map.of());
 
             String reply = new String(slow.getInputStream().readAllBytes(), UTF_8);
             KnownBug.stillFails(
-                    "the final reply",
-                    () -> assertThat(reply).as("the final reply").startsWith("HTTP/1.1"));
+                    "the reply", () -> assertThat(reply).as("the reply").startsWith("HTTP/1.1"));
         }
     }
 

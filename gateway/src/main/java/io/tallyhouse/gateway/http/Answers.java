@@ -35,6 +35,7 @@ final class Answers {
 
     private static final int LONG_THREADS_PER_TENANT = 96;
     private static final Duration DRAIN = Duration.ofSeconds(2);
+    private static final Duration DRAIN_OF_BODIES = Duration.ofSeconds(5);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
             .mapToObj(Duration::ofMillis)
@@ -52,6 +53,7 @@ final class Answers {
             SharedBudget.withShare(LONG_THREADS_PER_TENANT, "too many long requests are in progress");
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
     private final AtomicInteger unanswered = new AtomicInteger();
+    private final AtomicInteger arrivingBodies = new AtomicInteger();
 
     private final MeterRegistry metrics;
     private volatile boolean stopping;
@@ -59,6 +61,15 @@ final class Answers {
     Answers(MeterRegistry metrics) {
 
         this.metrics = metrics;
+    }
+
+    void bodyBegan() {
+        arrivingBodies.incrementAndGet();
+    }
+
+    /** After {@link #start}, if it is whole, so that a stop never finds the request in neither count. */
+    void bodyEnded() {
+        arrivingBodies.decrementAndGet();
     }
 
     /** Call it on {@code network}. It calls {@code reply} once, on any thread, but never from within this call. */
@@ -104,12 +115,17 @@ final class Answers {
     /** Gives the requests in progress a moment to finish, so that a planned stop leaves few outcomes unknown. */
     void drain() {
         stopping = true;
-        long startNanos = System.nanoTime();
-        while (unanswered.get() > 0 && System.nanoTime() - startNanos < DRAIN.toNanos()) {
-            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
-        }
+        awaitNone(arrivingBodies, DRAIN_OF_BODIES);
+        awaitNone(unanswered, DRAIN);
         threads.shutdownNow();
         longThreads.shutdownNow();
+    }
+
+    private static void awaitNone(AtomicInteger count, Duration limit) {
+        long startNanos = System.nanoTime();
+        while (count.get() > 0 && System.nanoTime() - startNanos < limit.toNanos()) {
+            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
+        }
     }
 
     private boolean needsNoThread(Exchange exchange) {

@@ -124,6 +124,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         // If such a client is refused, there is no telling whether its body will follow.
         keepAlive = HttpUtil.isKeepAlive(head) && !waitsForConsent;
         receiving = dispatcher.admit(head, standing);
+        dispatcher.answers().bodyBegan();
         if (waitsForConsent) {
             keepAlive = HttpUtil.isKeepAlive(head);
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -140,6 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         dispatcher
                 .answers()
                 .start(exchange, context.executor(), response -> answer(context, exchange, response, reuse));
+        dispatcher.answers().bodyEnded();
     }
 
     /** The one method that may run on the request's own thread. */
@@ -207,6 +209,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (receiving != null) {
             receiving.release();
             receiving = null;
+            dispatcher.answers().bodyEnded();
         }
     }
 
