@@ -12,3 +12,9 @@ It does not stop them, since the directory that was moved away may be another cl
 **Cost.** `down` also fails for a new cluster at the former path of one that still runs, after it has stopped the new one.
 
 **Test.** `UpAndDownIT#downDoesNotSucceedWhileNodesRunOnADirectoryThatWasSwapped` was an expected failure.
+
+## Still open: a relative path
+
+An independent tester (a model), on the operator's tools, started a node by hand in the cluster's directory with `--config node1.properties`, and swapped the directory. `down` exited with 0, and the node served on.
+Neither that process's arguments nor its working directory name the path any more. A busy port might be another cluster's, so the fix left to try is to ask the node at that port for its cluster's id. It was not tried.
+`UpAndDownIT#norWhileOneRunsThatWasGivenARelativePath` is the expected failure.

@@ -13,3 +13,10 @@ The first attempt added this to the last id. A registration that 0.2.0 had logge
 **Cost.** The registry gains a row. A clock that is behind the copy still gives the same ids, as [for snapshots](bug-two-rebuilds-issue-the-same-ids.md).
 
 **Tests.** `TenantIdsTest#aCopyOfAnyAgeThatIsBroughtBackTwiceIssuesNoIdAgain` failed for 28 hours and for 100 days without the fix. Two more tests there guard the replay and the bound.
+
+## Still open: more tenants than seconds
+
+An independent tester (a model), on the operator's tools, brought a backup of 30 hours back twice on real nodes, 40 to 80 s apart, with 200 new tenants after each. In two runs 159 and 118 ids were issued again.
+Past 27.5 hours the floor moves by one id a second, and not by a hundred. A hundred a second for any age would use up the 31 bits in 250 days, so only a rate between the two is left to try; it was not tried.
+Whether an old token reaches the new tenant was not tested. Its secrets' serials are drawn at random, which should prevent it.
+`TenantIdsTest#evenIfMoreTenantsThanSecondsCameBetweenTheTwo` is the expected failure.

@@ -2,6 +2,7 @@ package io.tallyhouse.tests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,15 +10,18 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.node.local.ClusterFile;
 import io.tallyhouse.node.local.LocalCluster;
 import io.tallyhouse.node.local.PortRange;
 import io.tallyhouse.tests.client.Run;
 import io.tallyhouse.tests.harness.Events;
+import io.tallyhouse.tests.harness.TestCluster;
 import io.tallyhouse.tests.harness.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -220,6 +224,36 @@ class UpAndDownIT {
     }
 
     @Test
+    void norWhileOneRunsThatWasGivenARelativePath() throws IOException {
+        succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
+        succeed("down", "--dir", directory);
+        Process node = command(List.of(JIT_FLAG, "-Xmx1g"), "", "node", "--config", "node1.properties")
+                .directory(directory.toFile())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            await().atMost(TestCluster.PATIENCE).ignoreExceptions().until(() -> {
+                new Socket(InetAddress.getLoopbackAddress(), ports.first()).close();
+                return true;
+            });
+            Path aside = Files.move(directory, parent.resolve("aside"));
+            Files.createDirectory(directory);
+            Files.copy(aside.resolve("node1.properties"), directory.resolve("node1.properties"));
+            Files.copy(aside.resolve("cluster.json"), directory.resolve("cluster.json"));
+
+            Outcome down = run("down", "--dir", directory);
+
+            KnownBug.stillFails(
+                    "the exit code of down",
+                    () -> assertThat(down.exitCode())
+                            .as("the exit code of down")
+                            .isEqualTo(1));
+        } finally {
+            node.destroyForcibly().onExit().join();
+        }
+    }
+
+    @Test
     void upFailsIfOnlyTheStoreIsStopped() throws IOException {
         succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
         succeed("down", "--dir", directory);
@@ -330,6 +364,12 @@ class UpAndDownIT {
     }
 
     private Outcome runWith(List<String> ownOptions, String nodesOptions, Object... arguments) throws IOException {
+        Process process = command(ownOptions, nodesOptions, arguments).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new Outcome(process.onExit().join().exitValue(), output);
+    }
+
+    private ProcessBuilder command(List<String> ownOptions, String nodesOptions, Object... arguments) {
         List<String> command = new ArrayList<>(ownOptions);
         command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("io.tallyhouse.node.Main");
@@ -338,8 +378,6 @@ class UpAndDownIT {
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().put("TALLYHOUSE_JAVA_OPTS", "-Xms128m -Xmx1g -XX:TieredStopAtLevel=1 " + nodesOptions);
         builder.environment().put("TALLYHOUSE_DIR", directory.toString());
-        Process process = builder.start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        return new Outcome(process.onExit().join().exitValue(), output);
+        return builder;
     }
 }

@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,24 @@ final class TenantIdsTest {
         bringBack.run();
 
         assertThat(cluster.newTenant("next").id()).isGreaterThan(lost);
+    }
+
+    @Test
+    void evenIfMoreTenantsThanSecondsCameBetweenTheTwo() {
+        rebuildAfter(Duration.ofDays(2));
+        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        cluster.groups.advance(Duration.ofHours(30));
+        bringBack.run();
+        cluster.newTenant("first");
+        cluster.newTenant("second");
+        int lost = cluster.newTenant("third").id();
+        cluster.groups.advance(Duration.ofSeconds(1));
+
+        bringBack.run();
+
+        int next = cluster.newTenant("next").id();
+        KnownBug.stillFails(
+                "the next id", () -> assertThat(next).as("the next id").isGreaterThan(lost));
     }
 
     @Test
