@@ -117,6 +117,37 @@ class TwoStruckTest {
         assertThat(Futures.await(a.replicas().rebuild(GROUP))).isEmpty();
     }
 
+    /** Placement has gone from C to D, so only the members on A's old disk lead to C. */
+    @Test
+    void aRebuildGoesOnFromABetterCopyOnANodeThatTheGroupHasLeft() throws IOException {
+        cluster.fill("a", 5);
+        cluster.awaitHealthy();
+        a.crash();
+        Path oldDisk = a.copyOfDisk();
+        cluster.start("a");
+        cluster.awaitHealthy();
+        cluster.fill("a", 20);
+        assertThat(cluster.countOn("a")).isEqualTo(25);
+        assertThat(cluster.countOn("c")).isEqualTo(25);
+        a.crash();
+        b.crash();
+        c.crash();
+        a.restoreDisk(oldDisk);
+        b.wipe();
+        cluster.start("c");
+        cluster.setMembers("a", "b", "d");
+        cluster.start("a", "b", "d");
+
+        RebuildPlan done = rebuild(b);
+
+        assertThat(done.sources()).containsExactly("c");
+        assertThat(cluster.awaitCount("b")).isEqualTo(25 + Ledger.JUMP);
+        Futures.await(b.replicas().changeMembers(GROUP, List.of("a", "b", "d")));
+        c.crash();
+        assertThat(cluster.countOn("d")).isEqualTo(25 + Ledger.JUMP);
+        cluster.assertFilled("d", 5);
+    }
+
     @Test
     void disksThatWereMissingAtAStartCanBePutBack() throws IOException {
         c.crash();

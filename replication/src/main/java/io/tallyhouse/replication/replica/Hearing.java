@@ -54,6 +54,15 @@ public final class Hearing {
         return standings.stream().filter(Standing::getLeads).max(Comparator.comparingInt(Standing::getTerm));
     }
 
+    /** Of every member that an answer lists. Placement may have dropped some of them. */
+    public Stream<String> namedNodes() {
+        return standings.stream()
+                .flatMap(standing -> Stream.of(standing.getCommitted(), standing.getEffective()))
+                .flatMap(MemberPlan::everyone)
+                .map(Member::getNode)
+                .distinct();
+    }
+
     /** The other node that would catch up soonest, if any answered. */
     Optional<Standing> bestBeside(Member member) {
         return standings.stream()

@@ -34,7 +34,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -286,10 +285,8 @@ public final class Replica {
         return peers;
     }
 
-    void learnPeers(Standing answer) {
-        Stream.of(answer.getCommitted(), answer.getEffective())
-                .flatMap(MemberPlan::everyone)
-                .forEach(member -> learnedPeers.add(member.getNode()));
+    void learnPeers(List<Standing> answers) {
+        new Hearing(answers).namedNodes().forEach(learnedPeers::add);
     }
 
     void found(Members founders) {

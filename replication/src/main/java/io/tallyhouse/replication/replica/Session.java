@@ -160,10 +160,12 @@ final class Session {
         Standing own = standing();
         Hearing heard = Hearing.of(own, lastAnswers);
         List<String> nodes = replica.nodes();
-        if (!own.getStopped()
-                || !heard.seed().filter(Standing::hasEffective).orElse(own).equals(own)
-                || heard.objectionTo(own).isPresent()
-                || !heard.hasMajorityOf(nodes)) {
+        Standing seed = heard.seed().filter(Standing::hasEffective).orElse(own);
+        if (!seed.equals(own)) {
+            throw Failure.CONFLICT.because("%s has a better copy on %s; ask for the plan again"
+                    .formatted(Hearing.partName(context.group()), seed.getSelf().getNode()));
+        }
+        if (!own.getStopped() || heard.objectionTo(own).isPresent() || !heard.hasMajorityOf(nodes)) {
             throw Failure.CONFLICT.because(Hearing.partName(context.group()) + " has changed; ask for the plan again");
         }
         LOG.warn("An operator rebuilds group {} from this node's copy", context.group());
@@ -262,7 +264,7 @@ final class Session {
         List<Standing> answers = all.stream()
                 .filter(answer -> !Upgrade.mayBeOfAnotherCluster(answer, own, wasOutdated))
                 .toList();
-        answers.forEach(replica::learnPeers);
+        replica.learnPeers(answers);
         lastAnswers = answers;
         long generation = Hearing.of(own, answers).highestGeneration();
         if (stored != null && own.getGeneration() < generation) {

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Finds the best copy of a stopped group, from any node, and has its holder start the group again from it. */
 record Rebuilder(int group, List<String> nodes, Transport transport) {
@@ -42,8 +43,23 @@ record Rebuilder(int group, List<String> nodes, Transport transport) {
     }
 
     private CompletableFuture<Hearing> hear() {
-        return Probes.ask(transport, nodes, Probe.newBuilder().setGroup(group).build())
-                .thenApply(Hearing::new);
+        return hearAlso(nodes, List.of(), List.of());
+    }
+
+    /** A replica asks every member that it learns of, and refuses to be the source if one of them has a better copy. */
+    private CompletableFuture<Hearing> hearAlso(List<String> next, List<String> askedBefore, List<Standing> answered) {
+        List<String> asked = Stream.concat(askedBefore.stream(), next.stream()).toList();
+        return Probes.ask(transport, next, Probe.newBuilder().setGroup(group).build())
+                .thenCompose(answers -> {
+                    Hearing heard = new Hearing(
+                            Stream.concat(answered.stream(), answers.stream()).toList());
+                    List<String> unasked = heard.namedNodes()
+                            .filter(node -> !asked.contains(node))
+                            .toList();
+                    return unasked.isEmpty() || heard.leader().isPresent()
+                            ? completedFuture(heard)
+                            : hearAlso(unasked, asked, heard.standings());
+                });
     }
 
     private Optional<RebuildPlan> planFrom(Hearing heard) {
