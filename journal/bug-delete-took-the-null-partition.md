@@ -14,7 +14,7 @@ A manifest's name holds those fields, and lists are noted under a new name, so t
 That alone brought deleted rows back, as `NullPartitionsTest` showed. Once a data file has gone, the library opens every manifest of deletes, and drops those of the null partition.
 So when an engine's commit removes data files, adds no deletes and is no rewrite, a null partition's delete file stays if it applies to a data file that stays.
 
-NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so it is not deleted wrongly.
+NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so it is not deleted wrongly. Its deletes [needed a fix of their own](bug-nan-partition-revived-deleted-rows.md).
 
 **What is still open.** The commit does not carry its condition, so the server cannot tell these from a delete that asked for the nulls:
 

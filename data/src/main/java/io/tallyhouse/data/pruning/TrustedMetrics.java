@@ -30,20 +30,28 @@ public final class TrustedMetrics {
 
     /**
      * The file as an engine may see it. Engines take a column whose nulls or NaNs are not counted for one with none, and would
-     * delete the whole file, or give its greatest value, by bounds that leave them out.
+     * delete the whole file, or give its greatest value, by bounds that leave them out. They also skip an equality delete
+     * by the bounds of a key that has NaNs, or for having nothing else, so such a key shows neither bounds nor that count.
      */
     public static FileEntry withoutMisleadingBounds(FileEntry file, Schema schema) {
-        Predicate<ColumnMetrics> misleads = column -> hidesNans(column) || hidesNulls(file, column, schema);
+        Predicate<ColumnMetrics> misleads =
+                column -> hidesNans(column) || hidesNulls(file, column, schema) || deletesNans(file, column);
         if (file.getColumnsList().stream().noneMatch(misleads)) {
             return file;
         }
         FileEntry.Builder shown = file.toBuilder().clearColumns();
         file.getColumnsList()
-                .forEach(column -> shown.addColumns(
-                        misleads.test(column)
-                                ? column.toBuilder().clearLower().clearUpper().build()
-                                : column));
+                .forEach(column -> shown.addColumns(misleads.test(column) ? unbounded(file, column) : column));
         return shown.build();
+    }
+
+    private static ColumnMetrics unbounded(FileEntry file, ColumnMetrics column) {
+        ColumnMetrics.Builder shown = column.toBuilder().clearLower().clearUpper();
+        return (deletesNans(file, column) ? shown.clearNanCount() : shown).build();
+    }
+
+    private static boolean deletesNans(FileEntry file, ColumnMetrics column) {
+        return file.getKind() == FileKind.EQUALITY_DELETES && column.getNanCount() > 0;
     }
 
     private static boolean hidesNans(ColumnMetrics column) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
@@ -20,6 +21,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -294,6 +300,45 @@ class SparkIT extends BatchEngineContract<Spark> {
         } finally {
             engine.sql("RESET spark.sql.optimizer.excludedRules");
         }
+    }
+
+    @Test
+    void anEqualityDeleteOutlastsTheWideningOfItsKey() {
+        List<String> keys = keysAfterWidening("cached_deletes");
+
+        KnownBug.stillFails(
+                "the keys of cached_deletes",
+                () -> assertThat(keys).as("the keys of cached_deletes").containsExactly("1"));
+    }
+
+    @Test
+    void withTheManualsSettingItDoes() {
+        engine.sql("SET `spark.sql.iceberg.executor-cache.enabled`=false");
+        try {
+            assertThat(keysAfterWidening("uncached_deletes")).containsExactly("1");
+        } finally {
+            engine.sql("RESET `spark.sql.iceberg.executor-cache.enabled`");
+        }
+    }
+
+    /** Of the keys 1 and 2, an equality delete removes 2. Spark reads the table before and after the widening. */
+    private List<String> keysAfterWidening(String name) {
+        engine.sql("CREATE TABLE %s (k INT) TBLPROPERTIES ('compaction.enabled' = 'false')", name);
+        engine.sql("INSERT INTO %s VALUES (1), (2)", name);
+        Table table = lake.table(name);
+        Record key = GenericRecord.create(table.schema()).copy("k", 2);
+        DataFile keys = table.write(List.of(key)).getFirst();
+        DeleteFile delete = FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(keys.location())
+                .withFileSizeInBytes(keys.fileSizeInBytes())
+                .withRecordCount(1)
+                .build();
+        table.commit(Commit.delete(List.of(delete), List.of()).readAt(1));
+        assertThat(engine.sql("SELECT k FROM %s", name)).containsExactly("1");
+
+        engine.sql("ALTER TABLE %s ALTER COLUMN k TYPE BIGINT", name);
+        return engine.sql("SELECT k FROM %s", name);
     }
 
     @ParameterizedTest

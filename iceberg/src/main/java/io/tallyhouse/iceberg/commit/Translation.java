@@ -94,13 +94,14 @@ final class Translation {
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
             if (!snapshots.replacesTable()) {
-                NullPartitionDeletes ofNulls = new NullPartitionDeletes(tables, listing);
+                MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
                 commit.getSnapshotsBuilderList()
-                        .forEach(draft -> ofNulls.keepThoseThatApply(draft, diff.formerDeletes()));
+                        .forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (request.isByPyIceberg()) {
                 UnreadDrops.requireNoneWasMisjudged(commit.getSnapshotsList());
+                DoubledZeros.refuse(commit.getSnapshotsList(), layout);
                 new UnappliedDeletes(tables, listing, layout.schema())
                         .requireNoneIsCopiedOver(commit.getSnapshotsList());
             }

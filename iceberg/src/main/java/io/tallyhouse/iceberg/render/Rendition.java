@@ -152,7 +152,7 @@ final class Rendition {
         }
         List<NestedField> fields = spec.partitionType().fields();
         List<PartitionFieldSummary> shown = new ArrayList<>();
-        for (PartitionFieldSummary summary : written.partitions()) {
+        for (PartitionFieldSummary summary : NanRanges.of(written, spec(written.partitionSpecId()))) {
             Type type = fields.get(shown.size()).type();
             if (summary.lowerBound() == null) {
                 shown.add(summary);

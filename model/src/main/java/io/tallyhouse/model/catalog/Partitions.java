@@ -124,6 +124,18 @@ public final class Partitions {
         return nulls;
     }
 
+    /** Without the types, the one long that has a NaN's bits counts too. */
+    public static boolean hasNan(ByteString encoded) {
+        ByteBuffer in = encoded.asReadOnlyByteBuffer();
+        while (in.hasRemaining()) {
+            Type type = in.get(in.position()) == WORD ? Types.LongType.get() : Types.UnknownType.get();
+            if (read(in, type) instanceof Long word && word == Double.doubleToLongBits(Double.NaN)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * A truncated int that is below its type's range is shown as the least int. What is stored is the true value, which
      * the same rows have once the column is a long.

@@ -16,20 +16,22 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Once a delete by a filter has removed a data file, Iceberg's Java library opens every manifest of deletes, and takes a
- * null partition for less than any constant. It then drops the deletes of data files that stay, whose rows would come back.
+ * In a delete by a filter, Iceberg's Java library takes a null partition for less than any constant, and a NaN for greater. So
+ * it drops the deletes of data files that stay, whose rows would come back. It opens the manifests of a null's deletes only
+ * once it has removed a data file.
  */
-record NullPartitionDeletes(Tables tables, Listing head) {
+record MisjudgedDeletes(Tables tables, Listing head) {
     /** @param removedDeletes the delete files among those that the draft removes, by path */
     void keepThoseThatApply(SnapshotDraft.Builder draft, Map<String, FileEntry> removedDeletes) {
         List<String> paths = List.copyOf(draft.getRemoveList());
+        boolean removesData = !removedDeletes.keySet().containsAll(paths);
         List<FileEntry> dropped = paths.stream()
                 .map(removedDeletes::get)
                 .filter(Objects::nonNull)
-                .filter(delete -> Partitions.nullFields(delete.getPartition()) != 0)
+                .filter(delete -> Partitions.hasNan(delete.getPartition())
+                        || (removesData && Partitions.nullFields(delete.getPartition()) != 0))
                 .toList();
         boolean mayBeByFilter = draft.getOperation() != Operation.REPLACE
-                && !removedDeletes.keySet().containsAll(paths)
                 && draft.getAddList().stream().allMatch(file -> file.getKind() == FileKind.DATA);
         if (dropped.isEmpty() || !mayBeByFilter || head.snapshotId() == 0) {
             return;
