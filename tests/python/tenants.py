@@ -85,11 +85,6 @@ class Tenant:
             self.name, uri=self.cluster.nodes[1].url, credential=f"{self.client_id}:{self.client_secret}", **options
         )
 
-    def pyiceberg_reader(self) -> Catalog:
-        """With a new credential of the role `read`."""
-        made = self.call("POST", "credentials", json={"credential": uuid.uuid4().hex, "role": "read"})
-        return load_catalog(self.name, uri=self.url, credential=f"{made['client-id']}:{made['client-secret']}")
-
 
 class NativeTable:
     def __init__(self, tenant: Tenant, name: str) -> None:

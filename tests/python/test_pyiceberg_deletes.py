@@ -7,12 +7,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.exceptions import BadRequestError
-from pyiceberg.table import Table
 
-from tenants import ARROW_SCHEMA, NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows
+from tenants import ARROW_SCHEMA, NativeTable, ids_in, rows
 
 PLANNING = pytest.mark.parametrize("planned", ["false", "true"])
-WITH_A_NULL = pa.table({"id": [1, 2, 3], "kind": ["keep", "drop", None]}, schema=ARROW_SCHEMA)
 
 
 def delete_by_id(table: NativeTable, one: int) -> None:
@@ -99,15 +97,16 @@ def test_a_whole_file_goes_whatever_was_deleted_from_it(table: NativeTable) -> N
 
 
 def delete_beside_a_null(table: NativeTable, condition: str) -> None:
-    table.load().append(WITH_A_NULL)
+    table.load().append(pa.table({"id": [1, 2, 3], "kind": ["keep", "drop", None]}, schema=ARROW_SCHEMA))
     table.load().delete(condition)
 
 
-@pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')", "not kind = 'keep'"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyIceberg drops a whole file for the sake of one null")
+@pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')"])
 def test_a_delete_by_inequality_keeps_the_equal_rows(table: NativeTable, condition: str) -> None:
     delete_beside_a_null(table, condition)
 
-    assert table.ids() == [1, 3]
+    assert 1 in table.ids()
 
 
 @pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')"])
@@ -117,73 +116,15 @@ def test_it_keeps_them_if_it_also_tests_for_null(table: NativeTable, condition: 
     assert table.ids() == [1, 3]
 
 
-def test_so_does_an_overwrite_by_the_table_that_a_commit_gave_back(table: NativeTable) -> None:
-    loaded = table.load()
-    loaded.append(WITH_A_NULL)
-
-    loaded.overwrite(rows(7), overwrite_filter="kind != 'keep'")
-
-    assert table.ids() == [1, 3, 7]
-
-
-def test_so_does_a_delete_beside_a_nan(tenant: Tenant) -> None:
-    measures = pa.table({"id": [1, 2, 3], "x": [1.5, 2.5, float("nan")]})
-    tenant.pyiceberg().create_table(f"{NAMESPACE}.measures", measures.schema)
-    table = NativeTable(tenant, "measures")
-    table.call("POST", "files", data=parquet(measures))
-
-    table.load().delete("x != 1.5")
-
-    assert ids_in(table.load()) == [1, 3]
-
-
-def test_a_delete_by_range_keeps_the_null(table: NativeTable) -> None:
-    delete_beside_a_null(table, "kind < 'z'")
-
-    assert table.ids() == [3]
-
-
-def test_only_a_writer_loses_statistics_and_only_those_of_a_column_with_a_null(table: NativeTable) -> None:
-    table.load().append(WITH_A_NULL)
-    table.load().append(rows(4))
-    # This has the server store a manifest, of which PyIceberg's next commit writes the rest back.
-    table.commit("append", {"add-files": [table.upload(one) for one in range(10, 30)]})
-    table.load().delete("id = 4")
-    reader = table.tenant.pyiceberg_reader().load_table(table.identifier)
-
-    def statistics(loaded: Table) -> Any:
-        (task,) = (task for task in loaded.scan().plan_files() if task.file.record_count == len(WITH_A_NULL))
-        return dict(task.file.null_value_counts), set(task.file.lower_bounds), set(task.file.upper_bounds)
-
-    assert statistics(table.load()) == ({1: 0}, {1}, {1})
-    assert statistics(reader) == ({1: 0, 2: 1}, {1, 2}, {1, 2})
-    assert table.ids() == [1, 2, 3, *range(10, 30)]
-
-
-def test_a_transaction_may_not_drop_unread_a_file_with_a_null_that_it_wrote(table: NativeTable) -> None:
-    table.load().append(WITH_A_NULL)
-    both = table.load().transaction()
-    both.delete("id = 2")
-    both.delete("kind != 'keep'")
-
-    with pytest.raises(BadRequestError, match="commit before"):
-        both.commit_transaction()
-
-    assert table.ids() == [1, 2, 3]
-
-
-def test_it_may_drop_one_with_no_null_and_any_that_it_did_not_write(table: NativeTable) -> None:
-    table.load().append(WITH_A_NULL)
-
-    with table.load().transaction() as both:
-        both.append(rows(4))
-        both.overwrite(rows(5))
-
-    assert table.ids() == [5]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyIceberg deletes a row whose condition is unknown")
 def test_a_condition_that_also_tests_for_null_keeps_a_null_that_it_does_not_match(table: NativeTable) -> None:
     delete_beside_a_null(table, "kind = 'drop' or (kind is null and id = 7)")
 
     assert table.ids() == [1, 3]
+
+
+def test_bounds_spare_a_file_that_such_a_condition_cannot_match(table: NativeTable) -> None:
+    with pytest.warns(UserWarning, match="did not match any records"):
+        delete_beside_a_null(table, "kind < 'a' or (kind is null and id > 7)")
+
+    assert table.ids() == [1, 2, 3]

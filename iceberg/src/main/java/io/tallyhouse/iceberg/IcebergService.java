@@ -11,7 +11,6 @@ import io.tallyhouse.iceberg.metadata.Parts;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.plan.ScanPlanner;
 import io.tallyhouse.iceberg.render.ManifestLists;
-import io.tallyhouse.iceberg.render.PyIcebergCopies;
 import io.tallyhouse.iceberg.render.Renderings;
 import io.tallyhouse.iceberg.view.Views;
 import io.tallyhouse.model.Settings;
@@ -31,7 +30,6 @@ public final class IcebergService {
 
     public IcebergService(Catalog catalog, ObjectStore store, Settings settings, LongSupplier nanos) {
         // History gets half of the memory, three other caches an eighth each, and definitions the last eighth.
-        // PyIceberg's copies take a sixteenth more, where it is used.
         long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
         long cacheBytes = historyBytes / 4;
         Parts parts = new Parts(catalog.tables(), cacheBytes / 2);
@@ -47,8 +45,7 @@ public final class IcebergService {
         committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
-        renderedObjects = new PromisedFiles(
-                catalog, renderings, listings, lists, holds, new PyIcebergCopies(store, cacheBytes / 2));
+        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists, holds);
     }
 
     public TableLoader loader() {

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.iceberg.metadata.Listings;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
-import io.tallyhouse.iceberg.metadata.PyIcebergNames;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.iceberg.render.ManifestLists;
-import io.tallyhouse.iceberg.render.PyIcebergCopies;
 import io.tallyhouse.iceberg.render.Renderings;
 import io.tallyhouse.iceberg.view.Views;
 import io.tallyhouse.model.Failure;
@@ -41,32 +39,17 @@ final class PromisedFiles implements RenderedObjects {
     private final Listings listings;
     private final ManifestLists lists;
     private final RecentHolds holds;
-    private final PyIcebergCopies copies;
 
-    PromisedFiles(
-            Catalog catalog,
-            Renderings renderings,
-            Listings listings,
-            ManifestLists lists,
-            RecentHolds holds,
-            PyIcebergCopies copies) {
+    PromisedFiles(Catalog catalog, Renderings renderings, Listings listings, ManifestLists lists, RecentHolds holds) {
         this.catalog = catalog;
         this.renderings = renderings;
         this.listings = listings;
         this.lists = lists;
         this.holds = holds;
-        this.copies = copies;
     }
 
     @Override
     public Optional<FoundObject> resolve(TableId table, String path) {
-        Optional<String> original = PyIcebergNames.originalPath(path);
-        return original.isPresent()
-                ? find(table, original.get()).map(found -> copies.of(table, found))
-                : find(table, path);
-    }
-
-    private Optional<FoundObject> find(TableId table, String path) {
         try {
             return PromisedNames.parseList(path)
                     .map(name -> manifestList(table, name))

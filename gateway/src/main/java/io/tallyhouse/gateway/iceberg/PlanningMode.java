@@ -50,7 +50,7 @@ final class PlanningMode {
         return request.header("X-Client-Version").orElse("").startsWith("Apache Iceberg");
     }
 
-    static boolean mayWrite(Client client) {
+    private static boolean mayWrite(Client client) {
         return client.role().includes(TenantRole.WRITE);
     }
 }

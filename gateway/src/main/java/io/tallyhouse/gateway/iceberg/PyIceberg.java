@@ -12,9 +12,4 @@ final class PyIceberg {
         return Stream.of("X-Client-Version", "User-Agent")
                 .anyMatch(header -> request.header(header).orElse("").startsWith("PyIceberg"));
     }
-
-    /** Whether it is shown manifests of its own. Only a delete misjudges the others, which prune better. */
-    static boolean needsCopies(Request request) {
-        return sent(request) && PlanningMode.mayWrite(request.client());
-    }
 }

@@ -19,7 +19,6 @@ import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.commit.NewTables;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
 import io.tallyhouse.iceberg.metadata.Listing;
-import io.tallyhouse.iceberg.metadata.PyIcebergNames;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -56,11 +55,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
         Listing listing = iceberg.loader().afterCreate(table);
-        return reply(
-                request,
-                listing,
-                iceberg.loader().metadataJson(listing),
-                access(request.client(), listing, !staged, now));
+        return reply(iceberg.loader().metadataJson(listing), access(request.client(), listing, !staged, now));
     }
 
     Response load(Request request) {
@@ -75,16 +70,13 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 .formatted(Hashing.murmur3_128()
                         .hashString(
                                 listing.metadataLocation() + " " + snapshots + period + " "
-                                        + request.client().secretSerial()
-                                        + (PyIceberg.needsCopies(request) ? " copies" : ""),
+                                        + request.client().secretSerial(),
                                 UTF_8));
         Response response = request.header("If-None-Match")
                         .filter(tags -> tags.contains(tag))
                         .isPresent()
                 ? Response.notModified()
                 : reply(
-                        request,
-                        listing,
                         snapshots.equals("refs")
                                 ? Json.write(listing::writeReferencedMetadata)
                                 : iceberg.loader().metadataJson(listing),
@@ -116,8 +108,6 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
         Listing listing = iceberg.loader().afterCommit(applied, commit.keys());
         return reply(
-                request,
-                listing,
                 iceberg.loader().metadataJson(listing),
                 Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
@@ -197,8 +187,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     }
 
     /** The metadata may be megabytes, so it is spliced into the other fields' object with one copy. */
-    private static Response reply(Request request, Listing listing, byte[] plain, ObjectNode otherFields) {
-        byte[] metadata = PyIceberg.needsCopies(request) ? PyIcebergNames.inMetadata(listing.table(), plain) : plain;
+    private static Response reply(byte[] metadata, ObjectNode otherFields) {
         byte[] others = Json.write(json -> json.writeTree(otherFields));
         byte[] end = {'}'};
         others[others.length - 1] = ',';

@@ -1,7 +1,6 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.iceberg.metadata.PyIcebergNames;
 import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -76,10 +75,7 @@ final class ManifestDiff {
         Map<String, ManifestFile> byPath = new LinkedHashMap<>();
         avro.forEachPiece(open(location), piece -> {
             memory.take(piece.getLength());
-            for (ManifestFile listed : CoreInternals.readList(piece)) {
-                ManifestFile manifest = PyIcebergNames.originalLocation(table, listed.path())
-                        .map(original -> CoreInternals.movedTo(listed, original))
-                        .orElse(listed);
+            for (ManifestFile manifest : CoreInternals.readList(piece)) {
                 int summaries = manifest.partitions() == null
                         ? 0
                         : manifest.partitions().size();

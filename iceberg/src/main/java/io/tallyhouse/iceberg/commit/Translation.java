@@ -100,7 +100,6 @@ final class Translation {
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (request.isByPyIceberg()) {
-                UnreadDrops.requireNoneWasMisjudged(commit.getSnapshotsList());
                 DoubledZeros.refuse(commit.getSnapshotsList(), layout);
                 new UnappliedDeletes(tables, listing, layout.schema())
                         .requireNoneIsCopiedOver(commit.getSnapshotsList());
