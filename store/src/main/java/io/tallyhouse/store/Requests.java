@@ -15,7 +15,6 @@ import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Scan;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +23,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers other nodes, and this one. It runs on I/O threads, so whatever may touch the disk is handed on. */
 record Requests(
@@ -39,6 +40,7 @@ record Requests(
         Acknowledgements acknowledgements,
         DiskThreads indexThreads,
         DiskThreads fileThreads) {
+    private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
     private static final Response DONE = Response.getDefaultInstance();
 
     CompletableFuture<Response> answer(String from, Request request) {
@@ -182,7 +184,8 @@ record Requests(
         try {
             disk.files().append(append, file -> disk.writer().commit(batch -> batch.setLoose(file, true)));
         } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
+            LOG.error("The store cannot write part of an upload: {}", problem.getMessage(), problem);
+            throw Failure.UNAVAILABLE.because("the disk cannot write the upload");
         }
         return DONE;
     }

@@ -74,7 +74,7 @@ final class Handlers {
                 break;
             }
         }
-        LOG.error("A {} call failed", service, problem);
+        LOG.error("A {} call failed: {}", service, Throwables.getRootCause(problem), problem);
         return Failure.UNKNOWN.because("an internal error, which the node has logged");
     }
 }
